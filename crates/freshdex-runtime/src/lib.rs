@@ -3,6 +3,7 @@
 //! Protocol code reaches time, randomness and concurrency only through a [`Runtime`]. A node runs it on
 //! [`ThreadEnvironment`]; tests run the same code on [`SimulatedEnvironment`], where a seed fixes the schedule.
 
+mod allocations;
 mod cpu_timer;
 mod job_pool;
 mod overflow;
@@ -21,6 +22,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, Either};
 
+pub use allocations::{AllocationAccount, record_allocation, record_allocation_failure};
 pub use cpu_timer::CpuTimer;
 pub use panic::{abort_on_panic, contain_panic, is_panic_contained};
 pub use simulated::SimulatedEnvironment;

@@ -63,7 +63,8 @@ impl Process {
         })
     }
 
-    pub(super) fn get_pid(&self) -> Option<u32> {
+    /// Returns `None` once the process has been reaped.
+    pub fn get_pid(&self) -> Option<u32> {
         self.child.id()
     }
 

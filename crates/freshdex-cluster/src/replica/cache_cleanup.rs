@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshdex_runtime::{Pool, Time};
 
-use super::{ReplicaHost, quarantine};
+use super::{ReplicaHost, memory_quarantine, quarantine};
 use crate::catalog::ShardKey;
 use crate::rpc::Context;
 
@@ -81,6 +81,7 @@ fn remove_unused_directories(host: &ReplicaHost, retained_keys: &BTreeSet<ShardK
     for (key, _) in state.list_placements() {
         // A quarantine lasts as long as its index, wherever the shard is placed.
         unused_names.remove(&quarantine::get_marker_name(key));
+        unused_names.remove(&memory_quarantine::get_marker_name(key.index_id));
         let name = key.to_cache_name();
         if unused_names.remove(&name) && !retained_keys.contains(&key) && !is_placed_here(key) {
             host.cache.remove_directory(&name);
@@ -89,6 +90,8 @@ fn remove_unused_directories(host: &ReplicaHost, retained_keys: &BTreeSet<ShardK
     for name in unused_names {
         host.cache.remove_directory(&name);
     }
+    host.memory_quarantine
+        .retain_indexes(|index_id| host.endpoint.state.load().indexes.contains_key(&index_id));
     host.apply_markers
         .lock()
         .retain(|key, _| host.endpoint.state.load().find_placement(*key).is_some());

@@ -124,6 +124,7 @@ impl Engine {
                     events.send_event(ReplicaEvent::Failed(error));
                 }
             };
+            let job = self.storage.allocation_account.track_job(job);
             context.runtime.spawn_job(Pool::Apply, Box::new(job));
         }
     }

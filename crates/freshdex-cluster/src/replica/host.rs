@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::AddressedEvent;
 use super::log_check::RequirementReads;
+use super::memory_quarantine::MemoryQuarantine;
 use super::pins::Pins;
 use super::quarantine::ApplyMarker;
 use super::read::MAX_PENDING_QUERIES;
@@ -49,6 +50,7 @@ pub(crate) struct ReplicaHost {
     pub(super) requirement_reads: RequirementReads,
     pub(super) apply_markers: Mutex<BTreeMap<ShardKey, Arc<ApplyMarker>>>,
     pub(super) apply_retry_lock: Mutex<()>,
+    pub(super) memory_quarantine: Arc<MemoryQuarantine>,
     /// Makes the scrubbers of all replicas share one rate.
     pub(super) scrub_lock: tokio::sync::Mutex<()>,
     /// Makes the garbage collectors of all idle replicas share one rate.
@@ -71,6 +73,7 @@ impl ReplicaHost {
             metrics: context.metrics.clone(),
             control_store,
             transfer_store,
+            memory_quarantine: MemoryQuarantine::start(context.runtime.clone(), &cache),
             cache,
             storages: ArcSwap::default(),
             pins: Pins::default(),

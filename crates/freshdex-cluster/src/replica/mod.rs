@@ -6,6 +6,7 @@ pub(crate) mod export;
 mod host;
 mod lifecycle;
 pub(crate) mod log_check;
+mod memory_quarantine;
 mod message;
 mod owner;
 pub(crate) mod pins;

@@ -26,6 +26,15 @@ const QUARANTINED_BATCH: usize = 2;
 /// The index of the checksum of the release that wrote the other words. Another release tries again.
 const RELEASE_CHECKSUM: usize = 3;
 
+pub(super) fn clear_words_of_other_release(words: &dyn PersistentWords, release: &str) {
+    let words = words.get_words();
+    let release_checksum = crc32fast::hash(release.as_bytes()).into();
+    if words[RELEASE_CHECKSUM].load(SeqCst) != release_checksum {
+        words.iter().for_each(|word| word.store(0, SeqCst));
+        words[RELEASE_CHECKSUM].store(release_checksum, SeqCst);
+    }
+}
+
 pub(super) struct ApplyMarker {
     words: Arc<dyn PersistentWords>,
     /// The process is exiting, so the batch that this interrupts has not failed.
@@ -39,12 +48,7 @@ impl ApplyMarker {
             words,
             is_exiting: AtomicBool::new(false),
         };
-        let words = marker.words.get_words();
-        let release_checksum = crc32fast::hash(release.as_bytes()).into();
-        if words[RELEASE_CHECKSUM].load(SeqCst) != release_checksum {
-            words.iter().for_each(|word| word.store(0, SeqCst));
-            words[RELEASE_CHECKSUM].store(release_checksum, SeqCst);
-        }
+        clear_words_of_other_release(&*marker.words, release);
         marker.record_unfinished_batch();
         marker
     }
@@ -105,6 +109,19 @@ impl ReplicaHost {
     /// Keeps the next process from taking the batches that are running for the cause of a crash.
     pub(crate) fn record_exit(&self) {
         (self.apply_markers.lock().values()).for_each(|marker| marker.record_exit());
+        self.memory_quarantine.record_exit();
+    }
+
+    pub(super) async fn open_marker_words(&self, name: String) -> Result<Arc<dyn PersistentWords>> {
+        let cache = self.cache.clone();
+        let open_words = move || {
+            cache.open_words(&name).map_err(|error| {
+                Error::internal(format!(
+                    "cannot open {name} in the cache directory: {error}"
+                ))
+            })
+        };
+        self.runtime.run_job(Pool::UrgentFlush, open_words).await
     }
 
     /// Fails if this node has quarantined a replica of the shard's index.
@@ -112,22 +129,12 @@ impl ReplicaHost {
         self: &Arc<Self>,
         key: ShardKey,
     ) -> Result<Arc<ApplyMarker>> {
-        let name = get_marker_name(key);
+        self.open_allocation_account(key.index_id).await?;
         let loaded_marker = self.apply_markers.lock().get(&key).cloned();
         let marker = match loaded_marker {
             Some(marker) => marker,
             None => {
-                let host = self.clone();
-                let open_words = move || host.cache.open_words(&get_marker_name(key));
-                let words = self
-                    .runtime
-                    .run_job(Pool::UrgentFlush, open_words)
-                    .await
-                    .map_err(|error| {
-                        Error::internal(format!(
-                            "cannot open {name} in the cache directory: {error}"
-                        ))
-                    })?;
+                let words = self.open_marker_words(get_marker_name(key)).await?;
                 let load_marker = || Arc::new(ApplyMarker::load(words, env!("CARGO_PKG_VERSION")));
                 self.apply_markers
                     .lock()

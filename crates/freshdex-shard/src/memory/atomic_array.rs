@@ -167,6 +167,8 @@ fn map_huge_pages(size_bytes: usize) -> Option<MmapMut> {
         return None;
     }
     let mapping = MmapMut::map_anon(size_bytes + HUGE_PAGE_BYTES).ok()?;
+    // The allocator does not see this memory.
+    freshdex_runtime::record_allocation(size_bytes as i64);
     // Without transparent huge pages the advice fails, and only the TLB miss rate differs.
     #[cfg(target_os = "linux")]
     let _ = mapping.advise_range(memmap2::Advice::HugePage, 0, size_bytes);

@@ -9,6 +9,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
+use freshdex_runtime::{record_allocation, record_allocation_failure};
 use mimalloc::MiMalloc;
 
 const MIN_ALIGNMENT: usize = 16;
@@ -120,6 +121,16 @@ fn get_block_layout(layout: Layout) -> Layout {
     SizeClass::from_layout(layout).map_or(layout, SizeClass::get_layout)
 }
 
+/// Counts a result of mimalloc toward the thread's job. The stacks are too small to matter for that.
+#[inline(always)]
+fn count_block(block: *mut u8, added_bytes: i64) -> *mut u8 {
+    match block.is_null() {
+        true => record_allocation_failure(),
+        false => record_allocation(added_bytes),
+    }
+    block
+}
+
 pub struct CachingAllocator;
 
 // SAFETY: a block has the layout of its class, which is at least as large and as aligned as each layout of that class.
@@ -128,15 +139,20 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let block = SizeClass::from_layout(layout).and_then(SizeClass::pop_block);
-        // SAFETY: the size is at least that of `layout`, which is not zero.
-        block.unwrap_or_else(|| unsafe { MiMalloc.alloc(get_block_layout(layout)) })
+        block.unwrap_or_else(|| {
+            let layout = get_block_layout(layout);
+            // SAFETY: the size is at least the requested one, which is not zero.
+            count_block(unsafe { MiMalloc.alloc(layout) }, layout.size() as i64)
+        })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let Some(block) = SizeClass::from_layout(layout).and_then(SizeClass::pop_block) else {
+            let layout = get_block_layout(layout);
             // SAFETY: as in `alloc`.
-            return unsafe { MiMalloc.alloc_zeroed(get_block_layout(layout)) };
+            let block = unsafe { MiMalloc.alloc_zeroed(layout) };
+            return count_block(block, layout.size() as i64);
         };
         // SAFETY: the block has at least the size of `layout`.
         unsafe { block.write_bytes(0, layout.size()) };
@@ -146,8 +162,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if !SizeClass::from_layout(layout).is_some_and(|class| class.push_block(block)) {
+            let layout = get_block_layout(layout);
+            record_allocation(-(layout.size() as i64));
             // SAFETY: mimalloc allocated the block with this layout.
-            unsafe { MiMalloc.dealloc(block, get_block_layout(layout)) };
+            unsafe { MiMalloc.dealloc(block, layout) };
         }
     }
 
@@ -157,7 +175,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size_bytes, layout.align());
             match [layout, new_layout].map(SizeClass::from_layout) {
-                [None, None] => MiMalloc.realloc(block, layout, new_size_bytes),
+                [None, None] => count_block(
+                    MiMalloc.realloc(block, layout, new_size_bytes),
+                    new_size_bytes as i64 - layout.size() as i64,
+                ),
                 [class, new_class] if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);

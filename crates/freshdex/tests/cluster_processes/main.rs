@@ -10,6 +10,7 @@ mod dynamic_mapping;
 mod faults;
 mod fixture;
 mod membership;
+mod memory_exhaustion;
 mod overload;
 mod ranking;
 mod released_format;

@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 use super::copies::FileCopies;
 use super::deletion::DeletionQueue;
 use super::mapping::{FileMapping, FileMappings};
-use super::memory::start_page_cache;
+use super::memory::{MemoryUsage, start_page_cache};
 
 use crate::catalog::NodeId;
 
@@ -45,6 +45,10 @@ pub trait Cache: Send + Sync + 'static {
     fn count_write_errors(&self) -> u64;
     /// Returns `None` if the files are not mapped.
     fn get_page_cache(&self) -> Option<&PageCache> {
+        None
+    }
+    /// Returns `None` if the node has no process of its own.
+    fn measure_memory(&self) -> Option<MemoryUsage> {
         None
     }
     /// Opens an entry that is created with zeros.
@@ -102,6 +106,7 @@ impl ErrorCounter {
 pub struct DiskCache {
     root: PathBuf,
     _lock: File,
+    memory_limit_bytes: Option<u64>,
     page_cache: Arc<PageCache>,
     mappings: Arc<FileMappings>,
     copies: Arc<FileCopies>,
@@ -137,6 +142,7 @@ impl DiskCache {
             copies,
             root,
             _lock: lock,
+            memory_limit_bytes,
             mappings: Arc::default(),
             deletions: DeletionQueue::start()?,
             errors: ErrorCounter::default(),
@@ -195,6 +201,10 @@ fn warn_if_not_removed(path: &Path, result: io::Result<()>) {
 }
 
 impl Cache for DiskCache {
+    fn measure_memory(&self) -> Option<MemoryUsage> {
+        MemoryUsage::measure_process(self.memory_limit_bytes)
+    }
+
     fn get_page_cache(&self) -> Option<&PageCache> {
         Some(&self.page_cache)
     }

@@ -268,10 +268,14 @@ impl Maintainer<'_> {
     }
 
     async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit, JobError> {
+        let job = self
+            .storage
+            .allocation_account
+            .track_job(move || run_verified_job(job));
         let edit = self
             .host
             .runtime
-            .run_job(self.select_pool(kind), move || run_verified_job(job))
+            .run_job(self.select_pool(kind), job)
             .await?;
         let files = edit.list_new_files();
         let limit = &self.upload_limits[kind as usize];

@@ -105,6 +105,27 @@ fn measure_capacity(root: &Path, limit_bytes: Option<u64>) -> u64 {
     capacities.chain(process_bytes).min().unwrap_or(u64::MAX)
 }
 
+/// A process's resident anonymous memory, and by how much that can still grow.
+#[derive(Clone, Copy)]
+pub struct MemoryUsage {
+    pub(crate) heap_bytes: u64,
+    pub(crate) free_bytes: u64,
+}
+
+impl MemoryUsage {
+    pub(super) fn measure_process(limit_bytes: Option<u64>) -> Option<Self> {
+        let root = Path::new("/");
+        Some(Self {
+            heap_bytes: sum_fields(&root.join("proc/self/status"), &["RssAnon:"])? << 10,
+            free_bytes: measure_capacity(root, limit_bytes),
+        })
+    }
+
+    pub(crate) fn get_total_bytes(self) -> u64 {
+        self.heap_bytes.saturating_add(self.free_bytes)
+    }
+}
+
 /// Returns the memory of the machine, or the lowest limit of an enclosing cgroup.
 pub fn measure_total_memory() -> u64 {
     let root = Path::new("/");

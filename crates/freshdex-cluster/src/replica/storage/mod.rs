@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, Timestamp};
-use freshdex_runtime::{Pool, Time};
+use freshdex_runtime::{AllocationAccount, Pool, Time};
 use freshdex_shard::{PreloadedShard, Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ pub(crate) struct ReplicaStorage {
     /// Wakes the background tasks, which so check for work as rarely as the replica is polled.
     pub(super) housekeeping: Notify,
     pub(super) apply_marker: Arc<ApplyMarker>,
+    /// Shared by the node's replicas of the index.
+    pub(super) allocation_account: Arc<AllocationAccount>,
     key: ShardKey,
     manifest_object: ManifestObject,
     files: ShardFiles,
@@ -170,7 +172,8 @@ impl ReplicaStorage {
         let loaded = preload
             .take_shard(host, index, &files, &manifest.table, pool)
             .await?;
-        let (shard, writer) = loaded.start_shard();
+        let allocation_account = host.open_allocation_account(key.index_id).await?;
+        let (shard, writer) = allocation_account.track_job(|| loaded.start_shard())();
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let storage = Self {
             shard,
@@ -186,6 +189,7 @@ impl ReplicaStorage {
             manifest: ArcSwap::from_pointee(manifest),
             installation_lock: Mutex::new(()),
             apply_marker: host.check_quarantine(key).await?,
+            allocation_account,
             readable_through: AtomicU64::new(flushed_timestamp.0),
         };
         Ok((Arc::new(storage), Box::new(writer)))
@@ -268,6 +272,7 @@ impl ReplicaStorage {
             }
             Ok(())
         };
+        let install = self.allocation_account.track_job(install);
         host.runtime.run_job(Pool::Flush, install).await
     }
 
@@ -342,11 +347,13 @@ async fn load_shard(
     let options = host.config.shard_options.clone();
     let cache = files.cache.clone();
     let runtime = &host.runtime;
+    let account = host.open_allocation_account(index.id).await?;
     let opener = Arc::new(
         runtime
-            .run_job(pool, move || {
-                ShardOpener::new(definition, options, cache, &manifest)
-            })
+            .run_job(
+                pool,
+                account.track_job(move || ShardOpener::new(definition, options, cache, &manifest)),
+            )
             .await?,
     );
     let openers = std::iter::repeat_n(
@@ -354,12 +361,14 @@ async fn load_shard(
         opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT),
     );
     futures::future::join_all(
-        openers.map(|opener| runtime.run_job(pool, move || opener.load_rows())),
+        openers.map(|opener| runtime.run_job(pool, account.track_job(move || opener.load_rows()))),
     )
     .await;
     let opener =
         Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
-    runtime.run_job(pool, move || opener.finish_load()).await
+    runtime
+        .run_job(pool, account.track_job(move || opener.finish_load()))
+        .await
 }
 
 fn list_unused_names(mut names: Vec<String>, manifest: &Manifest) -> Vec<String> {

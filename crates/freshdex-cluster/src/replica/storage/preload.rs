@@ -41,7 +41,8 @@ impl Preload {
         if let Some(mut shard) = self.shard.take() {
             shard.learn_definition(&index.definition);
             let manifest = manifest.clone();
-            let advance = move || shard.advance_to_manifest(&manifest);
+            let account = host.open_allocation_account(index.id).await?;
+            let advance = account.track_job(move || shard.advance_to_manifest(&manifest));
             match host.runtime.run_job(Pool::UrgentFlush, advance).await {
                 Ok(shard) => return Ok(shard),
                 Err(error) => {

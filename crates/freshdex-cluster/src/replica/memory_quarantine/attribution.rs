@@ -1,0 +1,100 @@
+//! Decides from samples of a node's memory which index, if any, is exhausting it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::service::IndexId;
+use freshdex_runtime::{AllocationAccount, Time};
+
+use crate::replica::storage::memory::MemoryUsage;
+
+/// The memory is exhausted when less than this fraction is free.
+const MIN_FREE_FRACTION: f64 = 1.0 / 16.0;
+/// Earlier growth loses `1 - 1/e` of its weight while the heap grows by this fraction of the memory.
+const WINDOW_FRACTION: f64 = 1.0 / 8.0;
+/// A process that survives this long without growth, or above a limit that nothing enforces, is not about to be killed.
+pub(super) const SURVIVAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct IndexGrowth {
+    account: Arc<AllocationAccount>,
+    /// The part of the running jobs' allocations that has already appeared as growth of the heap.
+    attributed_bytes: f64,
+    /// The index's fraction of the recent growth.
+    share: f64,
+    last_growth_time: Time,
+}
+
+#[derive(Default)]
+pub(super) struct GrowthAttribution {
+    indexes: BTreeMap<IndexId, IndexGrowth>,
+    previous_heap_bytes: Option<u64>,
+    /// When any memory was last free.
+    last_free_time: Option<Time>,
+}
+
+impl GrowthAttribution {
+    pub fn add_index(&mut self, index_id: IndexId, account: Arc<AllocationAccount>) {
+        let growth = IndexGrowth {
+            account,
+            attributed_bytes: 0.0,
+            share: 0.0,
+            last_growth_time: Time::ZERO,
+        };
+        self.indexes.insert(index_id, growth);
+    }
+
+    pub fn remove_index(&mut self, index_id: IndexId) {
+        self.indexes.remove(&index_id);
+    }
+
+    /// Returns the index that is responsible if the process is killed now.
+    pub fn record_sample(&mut self, now: Time, usage: MemoryUsage) -> Option<IndexId> {
+        let total_bytes = usage.get_total_bytes() as f64;
+        let previous_bytes = self.previous_heap_bytes.replace(usage.heap_bytes);
+        let growth_bytes = previous_bytes.map_or(0, |bytes| usage.heap_bytes.saturating_sub(bytes));
+        self.attribute_growth(now, growth_bytes as f64, total_bytes * WINDOW_FRACTION);
+        if usage.free_bytes > 0 {
+            self.last_free_time = Some(now);
+        }
+        let is_recent = |time: Time| now.saturating_sub(time) < SURVIVAL_TIMEOUT;
+        let is_exhausted = (usage.free_bytes as f64) < total_bytes * MIN_FREE_FRACTION
+            && self.last_free_time.is_some_and(is_recent);
+        let growing_indexes = self
+            .indexes
+            .iter()
+            .filter(|(_, index)| is_recent(index.last_growth_time));
+        // Requests cause most of the other growth.
+        let total_share: f64 = growing_indexes.clone().map(|(_, index)| index.share).sum();
+        let (&index_id, _) =
+            growing_indexes.max_by(|left, right| left.1.share.total_cmp(&right.1.share))?;
+        (is_exhausted && total_share >= 0.5).then_some(index_id)
+    }
+
+    /// An allocation becomes resident only when it is written, so it can explain growth for as long as its job runs.
+    fn attribute_growth(&mut self, now: Time, growth_bytes: f64, window_bytes: f64) {
+        let read_account = |index: &IndexGrowth| {
+            let running_bytes = index.account.get_running_bytes().max(0) as f64;
+            let finished_bytes = index.account.take_finished_bytes().max(0) as f64;
+            (
+                running_bytes,
+                (running_bytes + finished_bytes - index.attributed_bytes).max(0.0),
+            )
+        };
+        let allocations: Vec<_> = self.indexes.values().map(read_account).collect();
+        let pending_sum: f64 = allocations
+            .iter()
+            .map(|(_, pending_bytes)| pending_bytes)
+            .sum();
+        let weight = 1.0 - (-growth_bytes / window_bytes).exp();
+        for (index, (running_bytes, pending_bytes)) in self.indexes.values_mut().zip(allocations) {
+            let share = pending_bytes / pending_sum.max(growth_bytes).max(1.0);
+            let index_growth_bytes = share * growth_bytes;
+            index.share += weight * (share - index.share);
+            index.attributed_bytes = (running_bytes - pending_bytes + index_growth_bytes).max(0.0);
+            if index_growth_bytes > 0.0 {
+                index.last_growth_time = now;
+            }
+        }
+    }
+}

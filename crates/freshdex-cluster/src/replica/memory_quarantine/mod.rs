@@ -1,0 +1,207 @@
+//! Keeps an index that does not fit in a node's memory from having the node killed at every start.
+//!
+//! A kill for lack of memory looks like any other kill, so the evidence is written in advance: an index is marked
+//! while the memory is nearly exhausted and its opens, batches, flushes and merges cause most of the heap's growth.
+//! After two processes have ended with that mark, the node opens no replica of the index.
+
+mod attribution;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, Result};
+use freshdex_runtime::{AllocationAccount, Runtime, Time};
+use parking_lot::Mutex;
+
+use self::attribution::GrowthAttribution;
+use super::ReplicaHost;
+use super::quarantine::clear_words_of_other_release;
+use super::storage::cache::{Cache, PersistentWords};
+use super::storage::memory::MemoryUsage;
+
+/// The index of the mark: the node's memory in bytes, or 0.
+const MARKED_BYTES: usize = 0;
+/// The index of the number of processes that have ended with the mark.
+const CRASH_COUNT: usize = 1;
+/// The index of the mark of the last of them.
+const INSUFFICIENT_BYTES: usize = 2;
+
+const MAX_CRASH_COUNT: u64 = 2;
+/// A crash is forgotten once the index has been open for this long.
+const CRASH_RETENTION: Duration = Duration::from_mins(10);
+
+/// The next sample is due before the heap can have taken the free memory at this rate.
+const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 8 << 20;
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+struct MemoryMarker {
+    words: Arc<dyn PersistentWords>,
+    account: Arc<AllocationAccount>,
+    /// `None` once the earlier crash is forgotten, and for a quarantined index.
+    expiry_time: Option<Time>,
+    is_quarantined: bool,
+}
+
+impl MemoryMarker {
+    /// Call it once per process and index, because it takes a mark for a crash.
+    fn load(persistent_words: Arc<dyn PersistentWords>, now: Time, total_bytes: u64) -> Self {
+        clear_words_of_other_release(&*persistent_words, env!("CARGO_PKG_VERSION"));
+        let words = persistent_words.get_words();
+        if let marked_bytes @ 1.. = words[MARKED_BYTES].swap(0, SeqCst) {
+            words[INSUFFICIENT_BYTES].store(marked_bytes, SeqCst);
+            words[CRASH_COUNT].fetch_add(1, SeqCst);
+        }
+        if total_bytes / 5 * 4 > words[INSUFFICIENT_BYTES].load(SeqCst) {
+            words[CRASH_COUNT].store(0, SeqCst);
+        }
+        let is_quarantined = words[CRASH_COUNT].load(SeqCst) == MAX_CRASH_COUNT;
+        let failure_words = persistent_words.clone();
+        let set_mark = move || failure_words.get_words()[MARKED_BYTES].store(total_bytes, SeqCst);
+        Self {
+            words: persistent_words,
+            account: AllocationAccount::new(set_mark),
+            expiry_time: (!is_quarantined).then_some(now + CRASH_RETENTION),
+            is_quarantined,
+        }
+    }
+
+    fn store_word(&self, index: usize, value: u64) {
+        self.words.get_words()[index].store(value, SeqCst);
+    }
+}
+
+#[derive(Default)]
+struct State {
+    markers: BTreeMap<IndexId, MemoryMarker>,
+    attribution: GrowthAttribution,
+    marked_index_id: Option<IndexId>,
+    total_bytes: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct MemoryQuarantine {
+    state: Mutex<State>,
+    is_exiting: AtomicBool,
+}
+
+pub(super) fn get_marker_name(index_id: IndexId) -> String {
+    format!("index-{index_id}.memory")
+}
+
+impl MemoryQuarantine {
+    /// Samples the memory on a thread of its own, which no job can delay, until the result is dropped.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the simulation's cache measures no memory"
+    )]
+    pub fn start(runtime: Runtime, cache: &Arc<dyn Cache>) -> Arc<Self> {
+        let quarantine = Arc::<Self>::default();
+        let Some(usage) = cache.measure_memory() else {
+            return quarantine;
+        };
+        quarantine.record_sample(runtime.get_time(), usage);
+        let (target, cache) = (Arc::downgrade(&quarantine), Arc::downgrade(cache));
+        let take_sample = move || {
+            let usage = cache.upgrade()?.measure_memory();
+            let target = target.upgrade()?;
+            Some(usage.map_or(MAX_SAMPLE_INTERVAL, |usage| {
+                target.record_sample(runtime.get_time(), usage);
+                Duration::from_millis(usage.free_bytes / MAX_GROWTH_BYTES_PER_MILLISECOND)
+            }))
+        };
+        let run_thread = move || {
+            while let Some(interval) = take_sample() {
+                std::thread::sleep(interval.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL));
+            }
+        };
+        if let Err(error) = std::thread::Builder::new()
+            .name("memory".into())
+            .spawn(run_thread)
+        {
+            tracing::warn!(%error, "cannot start the thread that samples the memory");
+        }
+        quarantine
+    }
+
+    fn record_sample(&self, now: Time, usage: MemoryUsage) {
+        let state = &mut *self.state.lock();
+        let total_bytes = *state.total_bytes.insert(usage.get_total_bytes());
+        let index_id =
+            (state.attribution.record_sample(now, usage)).filter(|_| !self.is_exiting.load(SeqCst));
+        let previous_index_id = std::mem::replace(&mut state.marked_index_id, index_id);
+        for (&id, marker) in &mut state.markers {
+            if marker.expiry_time.take_if(|time| now >= *time).is_some() {
+                marker.store_word(CRASH_COUNT, 0);
+            }
+            if Some(id) == index_id {
+                marker.store_word(MARKED_BYTES, total_bytes);
+            } else if Some(id) == previous_index_id {
+                marker.store_word(MARKED_BYTES, 0);
+            }
+        }
+    }
+
+    /// Keeps the next process from taking this one's exit for a crash.
+    pub fn record_exit(&self) {
+        self.is_exiting.store(true, SeqCst);
+        (self.state.lock().markers.values()).for_each(|marker| marker.store_word(MARKED_BYTES, 0));
+    }
+
+    pub fn retain_indexes(&self, is_retained: impl Fn(IndexId) -> bool) {
+        let state = &mut *self.state.lock();
+        for (index_id, _) in state
+            .markers
+            .extract_if(.., |&index_id, _| !is_retained(index_id))
+        {
+            state.attribution.remove_index(index_id);
+        }
+    }
+
+    fn load_marker(&self, index_id: IndexId, words: Arc<dyn PersistentWords>, now: Time) {
+        let state = &mut *self.state.lock();
+        state.markers.entry(index_id).or_insert_with(|| {
+            let marker = MemoryMarker::load(words, now, state.total_bytes.unwrap_or(u64::MAX));
+            state
+                .attribution
+                .add_index(index_id, marker.account.clone());
+            marker
+        });
+    }
+
+    /// Returns `None` until the index's marker is loaded, and an error if the index is quarantined.
+    fn find_account(&self, index_id: IndexId) -> Option<Result<Arc<AllocationAccount>>> {
+        let state = self.state.lock();
+        let marker = state.markers.get(&index_id)?;
+        Some(match marker.is_quarantined {
+            false => Ok(marker.account.clone()),
+            true => Err(Error::internal(format!(
+                "the replica is quarantined, because its index has exhausted the node's memory twice; to try again, \
+                 restart the node with more memory, or after deleting {} in the cache directory",
+                get_marker_name(index_id)
+            ))),
+        })
+    }
+}
+
+impl ReplicaHost {
+    /// Returns the account for the jobs of an index. Fails if this node has quarantined it for its memory.
+    pub(super) async fn open_allocation_account(
+        &self,
+        index_id: IndexId,
+    ) -> Result<Arc<AllocationAccount>> {
+        loop {
+            if let Some(result) = self.memory_quarantine.find_account(index_id) {
+                return result;
+            }
+            let words = self.open_marker_words(get_marker_name(index_id)).await?;
+            self.memory_quarantine
+                .load_marker(index_id, words, self.runtime.get_time());
+        }
+    }
+}

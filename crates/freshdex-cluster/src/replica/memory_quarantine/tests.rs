@@ -1,0 +1,117 @@
+use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
+
+use freshdex_runtime::{record_allocation, record_allocation_failure};
+
+use super::attribution::SURVIVAL_TIMEOUT;
+use super::*;
+
+const TOTAL_MIB: u64 = 1000;
+const STEP_MIB: u64 = 10;
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
+
+type MarkerFiles = [Arc<[AtomicU64; 4]>; 2];
+
+/// Has the indexes 0 and 1. Dropping it is a kill.
+#[derive(Default)]
+struct TestProcess {
+    quarantine: MemoryQuarantine,
+    heap_mib: Cell<u64>,
+    time: Cell<Time>,
+}
+
+impl TestProcess {
+    fn start(files: &MarkerFiles) -> Self {
+        let process = Self::default();
+        process.advance_time(STEP_INTERVAL);
+        for (index_id, words) in (0..).zip(files) {
+            process
+                .quarantine
+                .load_marker(index_id, words.clone(), Time::ZERO);
+        }
+        process
+    }
+
+    fn advance_time(&self, duration: Duration) {
+        self.time.set(self.time.get() + duration);
+        let usage = MemoryUsage {
+            heap_bytes: self.heap_mib.get() << 20,
+            free_bytes: TOTAL_MIB.saturating_sub(self.heap_mib.get()) << 20,
+        };
+        self.quarantine.record_sample(self.time.get(), usage);
+    }
+
+    /// Grows the heap as a request on another thread would.
+    fn grow_heap(&self, size_mib: u64) {
+        for _ in 0..size_mib / STEP_MIB {
+            self.heap_mib.set(self.heap_mib.get() + STEP_MIB);
+            self.advance_time(STEP_INTERVAL);
+        }
+    }
+
+    /// Calls `finish` within a job that has allocated `size_mib`.
+    fn run_job(&self, index_id: IndexId, size_mib: u64, finish: impl FnOnce()) {
+        let account = self.quarantine.find_account(index_id).unwrap().unwrap();
+        account.track_job(|| {
+            record_allocation((size_mib << 20) as i64);
+            self.grow_heap(size_mib);
+            finish();
+        })();
+    }
+
+    fn allocate_memory(&self, index_id: IndexId, size_mib: u64) -> &Self {
+        self.run_job(index_id, size_mib, || ());
+        self
+    }
+}
+
+/// Returns the quarantined indexes after `kill_count` processes have been killed at the end of `scenario`.
+fn list_quarantined(kill_count: usize, scenario: fn(&TestProcess)) -> Vec<IndexId> {
+    let files = MarkerFiles::default();
+    (0..kill_count).for_each(|_| scenario(&TestProcess::start(&files)));
+    TestProcess::start(&files).advance_time(2 * CRASH_RETENTION);
+    let process = TestProcess::start(&files);
+    (0..2)
+        .filter(|&id| process.quarantine.find_account(id).unwrap().is_err())
+        .collect()
+}
+
+#[test]
+fn index_that_takes_the_last_memory_twice_is_quarantined() {
+    let scenarios: [fn(&TestProcess); 5] = [
+        |process| _ = process.allocate_memory(1, 1000),
+        |process| (0..100).for_each(|_| _ = process.allocate_memory(1, 10)),
+        |process| process.run_job(0, 700, || _ = process.allocate_memory(1, 300)),
+        |process| _ = process.allocate_memory(1, 970).allocate_memory(0, 30),
+        |process| process.run_job(1, 0, record_allocation_failure),
+    ];
+    for (index, scenario) in scenarios.into_iter().enumerate() {
+        assert!(list_quarantined(1, scenario).is_empty(), "scenario {index}");
+        assert_eq!(list_quarantined(2, scenario), [1], "scenario {index}");
+    }
+}
+
+#[test]
+fn other_kills_and_clean_stops_quarantine_nothing() {
+    let scenarios: [fn(&TestProcess); 6] = [
+        |process| _ = process.allocate_memory(1, 900),
+        |process| process.run_job(1, 600, || process.grow_heap(400)),
+        |process| {
+            process
+                .allocate_memory(1, 990)
+                .advance_time(SURVIVAL_TIMEOUT)
+        },
+        |process| _ = process.allocate_memory(1, 10 * TOTAL_MIB),
+        |process| {
+            process.allocate_memory(1, 980).quarantine.record_exit();
+            process.allocate_memory(1, 10);
+        },
+        |process| {
+            process.advance_time(CRASH_RETENTION);
+            process.allocate_memory(1, 1000);
+        },
+    ];
+    for (index, scenario) in scenarios.into_iter().enumerate() {
+        assert!(list_quarantined(2, scenario).is_empty(), "scenario {index}");
+    }
+}

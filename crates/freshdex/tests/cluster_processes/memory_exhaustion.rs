@@ -1,0 +1,124 @@
+//! A node contains an index that does not fit in its memory.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_check::cluster::{CacheFault, Cluster, Process};
+use freshdex_check::wait_until;
+use http::Method;
+use serde_json::json;
+
+use crate::fixture::*;
+
+const MEMORY_MIB: u64 = 192;
+/// Each has a distinct keyword of 30 KB, which the row directory keeps in memory.
+const ROW_COUNT: usize = 8000;
+
+fn start_node(cluster: &Cluster, memory_mib: u64) -> Result<Process> {
+    let mut command = cluster.build_node_command(0, &cluster.get_store_urls());
+    command.arg(format!("--memory-mib={memory_mib}"));
+    Process::spawn(command, &cluster.get_log_path("node-0"))
+}
+
+async fn check_row_count(cluster: &Cluster, index: &str, expected_count: usize) -> Result<()> {
+    let client = cluster.get_clients()[0].with_timeout(Duration::from_secs(5));
+    let response = client.get_json(&format!("/{index}/_count")).await?;
+    ensure!(response["count"] == expected_count, "{response}");
+    Ok(())
+}
+
+async fn wait_for_quarantine(cluster: &Cluster) -> Result<()> {
+    wait_until(TIMEOUT, async || {
+        let shards = cluster.get_clients()[0]
+            .get_json("/_freshdex/shards")
+            .await?;
+        ensure!(shards.to_string().contains("quarantined"), "{shards}");
+        check_row_count(cluster, "items", 10).await
+    })
+    .await
+}
+
+async fn wait_for_exhaustion(node: &Process) -> Result<()> {
+    let path = format!(
+        "/proc/{}/status",
+        node.get_pid().context("the node has exited")?
+    );
+    loop {
+        let status = std::fs::read_to_string(&path)?;
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|word| *word != "RssAnon:");
+        let heap_kib: u64 = words.nth(1).context("RssAnon is missing")?.parse()?;
+        if heap_kib > MEMORY_MIB << 10 {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Kills the node above [`MEMORY_MIB`], as the kernel would, and restarts it until it stays up.
+async fn restart_until_quarantined(cluster: &Cluster) -> Result<Process> {
+    // A kill counts only if the node has measured its memory shortly before.
+    const MAX_START_COUNT: usize = 12;
+    for _ in 0..MAX_START_COUNT {
+        let node = start_node(cluster, MEMORY_MIB)?;
+        tokio::select! {
+            result = wait_for_exhaustion(&node) => result?,
+            result = wait_for_quarantine(cluster) => return result.map(|()| node),
+        }
+        node.kill_and_wait().await?;
+    }
+    anyhow::bail!("the node ran out of memory at each of {MAX_START_COUNT} starts")
+}
+
+#[tokio::test]
+async fn index_that_exhausts_the_memory_is_quarantined_until_there_is_more() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let mut cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0].clone();
+    create_index(client).await?;
+    write_documents(client, 0..10, 0).await?;
+    let mappings = json!({"properties": {"tag": {"type": "keyword"}}});
+    let body = json!({"settings": {"number_of_shards": 4}, "mappings": mappings});
+    client.send_request(Method::PUT, "/large", body).await?;
+    let format_row = |id: usize| {
+        let source = json!({"tag": format!("{id}{}", "abcdef".repeat(5000))});
+        format!("{}\n{source}\n", json!({"index": {}}))
+    };
+    for start in (0..ROW_COUNT).step_by(500) {
+        let body: String = (start..start + 500).map(format_row).collect();
+        assert_eq!(
+            client.post_json("/large/_bulk", body).await?["errors"],
+            false
+        );
+        client.post_json("/large/_flush", "").await?;
+    }
+    // This row is only in the WAL.
+    client.post_json("/large/_doc", "{}").await?;
+    cluster.kill_nodes(&[0], CacheFault::Intact).await?;
+    restart_until_quarantined(&cluster)
+        .await?
+        .kill_and_wait()
+        .await?;
+
+    // With enough memory, kills right after the index has opened quarantine nothing.
+    for _ in 0..3 {
+        let node = start_node(&cluster, 8 * MEMORY_MIB)?;
+        wait_until(TIMEOUT, async || {
+            check_row_count(&cluster, "large", ROW_COUNT + 1).await
+        })
+        .await?;
+        node.kill_and_wait().await?;
+    }
+
+    let _node = restart_until_quarantined(&cluster).await?;
+    write_documents(client, 0..10, 1).await?;
+    assert_eq!(count_documents(client, 1).await?, 10);
+    client.send_request(Method::DELETE, "/large", "").await?;
+    wait_until(TIMEOUT, async || {
+        let health = client.get_json("/_cluster/health").await?;
+        ensure!(health["status"] == "green", "{health}");
+        Ok(())
+    })
+    .await
+}
