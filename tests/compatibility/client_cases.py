@@ -46,7 +46,7 @@ def list_value_requests() -> Iterator[Request]:
         yield Request("POST", "/blanks/_mget", {"ids": [0, 1, 2]})
     # JavaScript's `slice` can leave half of a surrogate pair.
     yield Request("PUT", "/blanks/_doc/cut", rb'{"seller":{"name":"cut\ud83d","rank":1}}')
-    for parameter in ["_source=seller.name", "_source_excludes=seller.rank"]:
+    for parameter in ["_source=seller.name", "_source_excludes=seller.rank", "pretty", "filter_path=_source"]:
         yield Request("GET", f"/blanks/_doc/cut?{parameter}")
     yield Request("POST", "/blanks/_update/cut?_source=seller.name", {"doc": {"seller": {"rank": 2}}})
 
@@ -62,8 +62,18 @@ def list_template_requests() -> Iterator[Request]:
     yield Request("GET", "/ordered-rules/_mapping")
 
 
+def list_dump_requests() -> Iterator[Request]:
+    """elasticdump copies `replication.type`, which OpenSearch adds to the settings of every index."""
+    yield Request("PUT", "/dumped", {"settings": {"index": {"replication": {"type": "DOCUMENT"}}}})
+    yield Request("PUT", "/dumped/_doc/1?refresh=true", {"size": {"width": 1}})
+    yield Request(
+        "POST", "/dumped/_search?filter_path=hits.hits._*,**.fields.size%5C.width", {"docvalue_fields": ["size.*"]}
+    )
+
+
 def list_client_cases() -> Iterator[Request]:
     yield from list_update_requests()
     yield from list_unresolved_name_requests()
     yield from list_value_requests()
     yield from list_template_requests()
+    yield from list_dump_requests()

@@ -47,6 +47,21 @@ impl<'a> Matcher<'a> {
     }
 }
 
+/// Splits `pattern` at each dot that no backslash escapes.
+fn split_segments(pattern: &str) -> Vec<String> {
+    let mut segments = Vec::<String>::new();
+    for part in pattern.split('.') {
+        match segments.last_mut() {
+            Some(last) if last.ends_with('\\') => {
+                last.pop();
+                last.extend([".", part]);
+            }
+            _ => segments.push(part.to_owned()),
+        }
+    }
+    segments
+}
+
 impl FilterPath {
     pub fn parse_parameter(text: &str) -> Result<Self> {
         check_limit(
@@ -64,7 +79,7 @@ impl FilterPath {
                 Some(pattern) => (&mut filter.excludes, pattern),
                 None => (&mut filter.includes, pattern),
             };
-            patterns.push(pattern.split('.').map(str::to_owned).collect());
+            patterns.push(split_segments(pattern));
         }
         Ok(filter)
     }

@@ -16,10 +16,11 @@ const MAX_UPDATE_BYTES: usize = 64 << 10;
 const STATIC_SETTINGS: [&str; 4] = ["sort.field", "sort.order", "sort.mode", "sort.missing"];
 
 /// Prefixes of settings that only tune OpenSearch's implementation.
-const TUNING_SETTINGS: [&str; 8] = [
+const TUNING_SETTINGS: [&str; 9] = [
     "refresh_interval",
     "knn",
     "codec",
+    "replication.type",
     "translog.",
     "merge.",
     "merge_on_flush.",

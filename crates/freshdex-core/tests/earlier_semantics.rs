@@ -1,0 +1,44 @@
+//! Results of logged operations that must stay as they were before semantics version 3.
+
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::SemanticsVersion::{V2, V3};
+use freshdex_core::operation::SourceValue;
+use freshdex_core::search::SourceFilter;
+use freshdex_core::value::extract_field_values;
+
+#[test]
+fn empty_string_gets_the_null_value_only_from_version_3() {
+    let body = br#"{"mappings":{"properties":{"stock":{"type":"integer","null_value":7}}}}"#;
+    let schema = parse_index_definition("shop", body).unwrap().schema;
+    for value in [SourceValue::String(""), SourceValue::Json(r#"[""]"#)] {
+        let value_counts = [V2, V3].map(|semantics| {
+            let mut value_count = 0;
+            extract_field_values(&schema, 0, value, semantics, |_, _| value_count += 1).unwrap();
+            value_count
+        });
+        assert_eq!(value_counts, [0, 1]);
+    }
+}
+
+#[test]
+fn source_filter_keeps_half_of_a_surrogate_pair_only_from_version_3() {
+    let filter = SourceFilter {
+        includes: vec!["a.b".to_owned()],
+        ..SourceFilter::default()
+    };
+    for (semantics, expected) in [(V2, "\u{fffd}"), (V3, r"\ud83d")] {
+        let mut output = vec![b'{'];
+        let value = SourceValue::Json(r#"{"b":"\ud83d","c":1}"#);
+        filter
+            .write_metered_member(
+                &mut output,
+                "a",
+                filter.select_member("a"),
+                value,
+                semantics,
+                &mut |_| Ok(()),
+            )
+            .unwrap();
+        assert_eq!(output, format!(r#"{{"a":{{"b":"{expected}"}}"#).as_bytes());
+    }
+}
