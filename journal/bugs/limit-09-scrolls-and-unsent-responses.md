@@ -14,9 +14,14 @@ reservation when it was copied.
 | That of a write | It overdraws a pool of its own, and later document writes get 429 before they are parsed |
 | A page for a scroll's first id, which always means the next page | It overdraws the pool, and later requests get 429 before the scroll moves. If simultaneous ones reach twice the budget, their scrolls end with 404 |
 
+Each node of a read could also send the whole source limit. Now the nodes together get twice the limit, which is what the gateway has
+reserved, and those above their share are asked again in turn.
+
 **Rejected.** Treating every scroll page as a read would lose rows: after a 429, the repetition with the first id gets the next page.
 
-**Tests.** `open_scrolls_hold_a_budget_until_they_are_closed`, `unread_scroll_pages_cause_a_429_that_skips_no_page` and
+**Tests.** `nodes_of_a_read_share_its_source_limit`,
+`open_scrolls_hold_a_budget_until_they_are_closed`, `unread_scroll_pages_cause_a_429_that_skips_no_page` and
 `unread_write_responses_cause_a_429_before_the_next_write`; each fails on dd3df4c.
 
 **Cost.** A client that leaves 384 MiB of write responses unread stops the writes of that node until the idle timeout. Each write takes one more lock.
+Sources above 1 MiB that are mostly on one of three or more nodes can take another round trip.

@@ -11,7 +11,7 @@ use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilte
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::Gateway;
 use crate::catalog::NodeId;
@@ -62,6 +62,21 @@ impl ReadPlan {
             .iter()
             .map(|assignment| assignment.node_id)
             .collect()
+    }
+
+    /// Returns the filter for each node, if all of them together could otherwise send much more than the limit of `filter`.
+    /// They get twice the limit in all, which the caller has reserved for the sources and their response.
+    pub fn divide_source_limit(&self, filter: &SourceFilter) -> Option<SourceFilter> {
+        const MIN_SHARE_BYTES: u64 = 1 << 20;
+        let limit_bytes = filter.limit_bytes?;
+        let share_bytes = limit_bytes
+            .checked_mul(2)?
+            .checked_div(self.assignments.len() as u64)?
+            .max(MIN_SHARE_BYTES);
+        (share_bytes < limit_bytes).then(|| SourceFilter {
+            limit_bytes: Some(share_bytes),
+            ..filter.clone()
+        })
     }
 
     pub fn count_shards(&self) -> u32 {
@@ -264,28 +279,61 @@ impl Gateway {
         &self,
         plan: &ReadPlan,
         groups: &[(ShardId, Vec<T>)],
-        create_read: impl Fn(Vec<(ShardId, Vec<T>)>) -> ShardRead,
+        filter: &Arc<SourceFilter>,
+        create_read: impl Fn(Vec<(ShardId, Vec<T>)>, Arc<SourceFilter>) -> ShardRead,
     ) -> Result<Vec<(ShardId, Vec<Option<Document>>)>> {
-        let mut calls = Vec::new();
-        for assignment in &plan.assignments {
+        let read_node = |node_index: usize, filter| {
+            let assignment = &plan.assignments[node_index];
             let own_groups: Vec<_> = groups
                 .iter()
                 .filter(|(shard_id, _)| assignment.shard_ids.contains(shard_id))
                 .cloned()
                 .collect();
-            if own_groups.is_empty() {
-                continue;
-            }
             let shard_ids: Vec<_> = own_groups.iter().map(|(shard_id, _)| *shard_id).collect();
-            let read = create_read(own_groups);
-            calls.push(async move {
+            let read = create_read(own_groups, filter);
+            async move {
+                if shard_ids.is_empty() {
+                    return Ok(Vec::new());
+                }
                 match self.read_from_node(plan, assignment, read).await? {
-                    ReadReply::Documents(documents) => Ok(shard_ids.into_iter().zip(documents)),
+                    ReadReply::Documents(documents) => {
+                        Ok(shard_ids.into_iter().zip(documents).collect())
+                    }
                     reply => Err(create_reply_error(&reply)),
                 }
-            });
+            }
+        };
+        let node_indexes = 0..plan.assignments.len();
+        let Some(node_filter) = plan.divide_source_limit(filter).map(Arc::new) else {
+            let calls = node_indexes.map(|index| read_node(index, filter.clone()));
+            return Ok(try_join_all(calls).await?.into_iter().flatten().collect());
+        };
+        let calls = node_indexes.map(|index| read_node(index, node_filter.clone()));
+        let mut documents: Vec<(ShardId, Vec<Option<Document>>)> = Vec::new();
+        let mut repeated_indexes = Vec::new();
+        for (index, result) in join_all(calls).await.into_iter().enumerate() {
+            match result {
+                Err(error) if error.kind == ErrorKind::SourceLimitExceeded => {
+                    repeated_indexes.push(index)
+                }
+                result => documents.extend(result?),
+            }
         }
-        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+        // The nodes above their share take turns, each with what remains of the limit.
+        for index in repeated_indexes {
+            let received = documents
+                .iter()
+                .flat_map(|(_, documents)| documents)
+                .flatten();
+            let used_bytes: usize = received.map(|document| document.source_json.len()).sum();
+            filter.check_size(used_bytes)?;
+            let filter = SourceFilter {
+                limit_bytes: filter.limit_bytes.map(|limit| limit - used_bytes as u64),
+                ..SourceFilter::clone(filter)
+            };
+            documents.extend(read_node(index, filter.into()).await?);
+        }
+        Ok(documents)
     }
 
     pub(crate) async fn read_keys(
@@ -306,9 +354,9 @@ impl Gateway {
         let attempt = |view| async move {
             let shard_ids = groups.iter().map(|(shard_id, _)| *shard_id);
             let plan = self.plan_read(&view, index, shard_ids, start_time)?;
-            self.read_documents(&plan, groups, |keys| ShardRead::Get {
+            self.read_documents(&plan, groups, filter, |keys, filter| ShardRead::Get {
                 keys,
-                filter: filter.clone(),
+                filter,
             })
             .await
         };

@@ -118,10 +118,25 @@ impl Gateway {
             };
         }
 
+        // A node leaves out the prefetched rows above its share, and they are fetched after the merge.
+        let source_filter = &request.source_filter;
+        let divided_request = plan
+            .divide_source_limit(source_filter)
+            .map(|source_filter| {
+                Arc::new(SearchRequest {
+                    source_filter,
+                    ..SearchRequest::clone(request)
+                })
+            });
+        let request = divided_request.as_ref().unwrap_or(request);
+
         let needs_single_phase = is_slow || classify_request(request) == QueryClass::ExactVector;
         let window_size = request.get_window_size();
         let mut ranked = if needs_single_phase {
-            let create_options = |_: &_| RankOptions::new(window_size, window_size);
+            let create_options = |_: &_| RankOptions {
+                retains_snapshots: divided_request.is_some(),
+                ..RankOptions::new(window_size, window_size)
+            };
             self.rank_shards(plan, request, |_| true, create_options)
                 .await?
         } else {
@@ -141,7 +156,7 @@ impl Gateway {
 
         let (merged, mut documents) = self.merge_shards(request, ranked).await?;
         let fetched_shard_ids = self
-            .fetch_missing_documents(plan, &request.source_filter, &merged.hits, &mut documents)
+            .fetch_missing_documents(plan, source_filter, &merged.hits, &mut documents)
             .await?;
         let remote_assignments = plan
             .assignments
@@ -157,7 +172,7 @@ impl Gateway {
             .iter()
             .flatten()
             .map(|document| document.source_json.len());
-        request.source_filter.check_size(source_sizes.sum())?;
+        source_filter.check_size(source_sizes.sum())?;
         assemble_response(merged, documents)
     }
 
@@ -369,11 +384,10 @@ impl Gateway {
         }
         let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
         let filter = Arc::new(filter.clone());
-        let create_read = |rows| ShardRead::Fetch {
-            rows,
-            filter: filter.clone(),
-        };
-        let groups = self.read_documents(plan, &rows, create_read).await?;
+        let create_read = |rows, filter| ShardRead::Fetch { rows, filter };
+        let groups = self
+            .read_documents(plan, &rows, &filter, create_read)
+            .await?;
         let fetched: Vec<_> =
             restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
         for ((_, slot), document) in missing.into_iter().zip(fetched) {

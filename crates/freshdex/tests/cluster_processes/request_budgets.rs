@@ -287,3 +287,62 @@ async fn unread_write_responses_cause_a_429_before_the_next_write() -> Result<()
     drop(responses);
     wait_until(TIMEOUT, async || write_large_rows(&client, 1).await).await
 }
+
+async fn sum_peer_bytes(cluster: &Cluster) -> Result<u64> {
+    let mut size_bytes = 0;
+    for client in cluster.get_clients().iter() {
+        let statistics = client
+            .send_request(Method::GET, "/_freshdex/stats", "")
+            .await?;
+        let counters = statistics["counters"].as_object().into_iter().flatten();
+        let peer_counters = counters.filter(|(name, _)| name.starts_with("flow_bytes_peer_"));
+        size_bytes += peer_counters
+            .map(|(_, count)| count.as_u64().unwrap())
+            .sum::<u64>();
+    }
+    Ok(size_bytes)
+}
+
+#[tokio::test]
+async fn nodes_of_a_read_share_its_source_limit() -> Result<()> {
+    const SOURCE_LIMIT_BYTES: u64 = 6 << 20;
+    let (_directory, cluster, client) = start_cluster(5, 5, "long", &[json!(0)]).await?;
+    // Each node has about 4.8 MB.
+    for first_id in (0..400).step_by(100) {
+        let format_item = |id| {
+            format!(
+                "{}\n{}\n",
+                json!({"index": {"_id": id}}),
+                json!({"value": id, "padding": " ".repeat(60_000)})
+            )
+        };
+        let bulk: String = (first_id..first_id + 100).map(format_item).collect();
+        assert_eq!(
+            client.post_json("/rows/_bulk", bulk).await?["errors"],
+            false
+        );
+    }
+    let old_peer_bytes = sum_peer_bytes(&cluster).await?;
+    check_refusal(
+        &client,
+        json!({"size": 400}),
+        &SOURCE_LIMIT_BYTES.to_string(),
+    )
+    .await?;
+    let peer_bytes = sum_peer_bytes(&cluster).await? - old_peer_bytes;
+    assert!(peer_bytes < 2 * SOURCE_LIMIT_BYTES, "{peer_bytes}");
+
+    // One node may still have nearly all of the sources.
+    write_large_rows(&client, 1).await?;
+    let searched = client
+        .post_json("/rows/_search", json!({"sort": "value"}))
+        .await?;
+    let fetched = client
+        .post_json("/rows/_mget", json!({"ids": Vec::from_iter(0..10)}))
+        .await?;
+    for id in 0..10 {
+        assert_eq!(searched["hits"]["hits"][id]["_source"]["value"], id);
+        assert_eq!(fetched["docs"][id]["_source"]["value"], id);
+    }
+    Ok(())
+}
