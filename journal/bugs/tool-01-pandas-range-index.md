@@ -9,6 +9,9 @@ partition. Import ignored `stop` and numbered each file from `start`.
 that field as the id and says how to write it. If another field is the id, the member is omitted with a warning. Generated ids were
 rejected: a second import would duplicate every product.
 
+**Incomplete at first.** The requests tester concatenated two frames of equal length, so that each partition had the first range and its length. Files below one
+directory argument that share a range are now treated the same way. Files that are named separately are not, because they can be versions of one frame.
+
 A table that pyarrow has sorted without changing its length cannot be detected. pandas reads the same ids from it.
 
 **Test.** `range_index_of_another_length_gives_no_ids`. **Cost.** None.

@@ -19,9 +19,11 @@ const TABLE_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
 pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     for path in paths {
+        let first_index = files.len();
         for file_path in list_data_files(path)? {
             files.push(InputFile::open(&file_path)?);
         }
+        invalidate_copied_ranges(&mut files[first_index..]);
     }
     let partitions = files
         .iter()
@@ -43,6 +45,23 @@ pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
         }
     }
     Ok(files)
+}
+
+/// Files of one data set that have the same range index have each received a copy of the first frame's.
+fn invalidate_copied_ranges(files: &mut [InputFile]) {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for parquet in files.iter_mut().filter_map(InputFile::get_parquet_mut) {
+        if let Some(range) = parquet.range_index.clone() {
+            groups.entry(range).or_default().push(parquet);
+        }
+    }
+    for parquet in groups
+        .into_values()
+        .filter(|group| group.len() > 1)
+        .flatten()
+    {
+        parquet.invalid_index_name = parquet.range_index.take().map(|index| index.name);
+    }
 }
 
 fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {

@@ -101,6 +101,14 @@ impl InputFile {
         }
     }
 
+    /// Like [`Self::get_parquet`], before the file is read.
+    pub fn get_parquet_mut(&mut self) -> Option<&mut ParquetFile> {
+        match &mut self.format {
+            Format::Parquet(parquet) => Arc::get_mut(parquet),
+            Format::JsonLines { .. } => None,
+        }
+    }
+
     pub fn get_export(&self) -> Option<&ExportMetadata> {
         self.get_parquet()?.export.as_ref()
     }

@@ -28,7 +28,7 @@ use crate::export_format::{ExportMetadata, METADATA_KEY};
 const MAX_BATCH_ROW_COUNT: i64 = 2048;
 
 /// A named index of a pandas data frame that is an arithmetic sequence, for which pandas writes no column.
-#[derive(Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct RangeIndex {
     pub name: String,
     pub start: i64,

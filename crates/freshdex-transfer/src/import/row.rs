@@ -100,7 +100,7 @@ pub fn choose_id_field(
     let id_field = requested.or(DEFAULT_ID_FIELDS.into_iter().find(has_field));
     if let Some(name) = invalid_index_name {
         let problem = format!(
-            "{}: the file lacks the values of the pandas index [{name}], whose range has another length than its rows",
+            "{}: the file lacks the values of the pandas index [{name}], whose range has another length than its rows or is also that of another file",
             file.path.display()
         );
         ensure!(

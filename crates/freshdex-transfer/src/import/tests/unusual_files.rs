@@ -75,6 +75,20 @@ fn range_index_of_another_length_gives_no_ids() {
         assert!(message.contains("pandas index [id]"), "{message}");
     }
 
+    let directory = tempfile::tempdir().unwrap();
+    for (name, start) in [("a", 1), ("b", 4), ("c", 1)] {
+        std::fs::write(
+            directory.path().join(name),
+            write_range(start, start + 3, 1),
+        )
+        .unwrap();
+        let files = open_files(&[directory.path().to_owned()]).unwrap();
+        let has_ids = files
+            .into_iter()
+            .all(|file| Source::new(file, None, false).is_ok());
+        assert_eq!(has_ids, name != "c");
+    }
+
     let mut temporary_file = NamedTempFile::new().unwrap();
     temporary_file.write_all(&write_range(1, 7, 1)).unwrap();
     let file = InputFile::open(temporary_file.path()).unwrap();
