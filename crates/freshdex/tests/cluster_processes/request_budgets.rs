@@ -129,25 +129,29 @@ async fn empty_buckets_are_within_the_budgets_of_a_replica_and_a_gateway() -> Re
     Ok(())
 }
 
+fn create_long_keywords() -> Vec<Value> {
+    (0..250)
+        .map(|index| json!(format!("{index:030000}")))
+        .collect()
+}
+
+/// On [`create_long_keywords`], each aggregation has 7.5 MB of buckets.
+fn create_terms_search(aggregation_count: usize) -> Value {
+    let terms = json!({"terms": {"field": "value", "size": 1}});
+    let aggregations: Value = (0..aggregation_count)
+        .map(|index| (index.to_string(), terms.clone()))
+        .collect();
+    json!({"size": 0, "aggs": aggregations})
+}
+
 #[tokio::test]
 async fn shards_of_a_search_share_one_memory_budget() -> Result<()> {
-    let values: Vec<_> = (0..250)
-        .map(|index| json!(format!("{index:030000}")))
-        .collect();
-    let (_directory, _cluster, client) = start_cluster(1, 8, "keyword", &values).await?;
-    let create_search = |aggregation_count: usize| {
-        let aggregations: Value = (0..aggregation_count)
-            .map(|index| {
-                (
-                    index.to_string(),
-                    json!({"terms": {"field": "value", "size": 1}}),
-                )
-            })
-            .collect();
-        json!({"size": 0, "aggs": aggregations})
-    };
-    client.post_json("/rows/_search", create_search(8)).await?;
-    check_refusal(&client, create_search(20), SEARCH_STATE_ERROR).await?;
+    let (_directory, _cluster, client) =
+        start_cluster(1, 8, "keyword", &create_long_keywords()).await?;
+    client
+        .post_json("/rows/_search", create_terms_search(8))
+        .await?;
+    check_refusal(&client, create_terms_search(20), SEARCH_STATE_ERROR).await?;
     let search = json!({"from": 249, "size": 1, "sort": vec!["value"; 16]});
     check_refusal(&client, search, SEARCH_STATE_ERROR).await
 }
@@ -345,4 +349,22 @@ async fn nodes_of_a_read_share_its_source_limit() -> Result<()> {
         assert_eq!(fetched["docs"][id]["_source"]["value"], id);
     }
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a gateway receives more buckets than its budget")]
+async fn known_issue_gateway_receives_the_buckets_of_all_nodes_before_it_charges_them() {
+    const SEARCH_STATE_BYTES: u64 = 128 << 20;
+    let (_directory, cluster, client) = start_cluster(5, 5, "keyword", &create_long_keywords())
+        .await
+        .unwrap();
+    let old_peer_bytes = sum_peer_bytes(&cluster).await.unwrap();
+    check_refusal(&client, create_terms_search(40), SEARCH_STATE_ERROR)
+        .await
+        .unwrap();
+    let peer_bytes = sum_peer_bytes(&cluster).await.unwrap() - old_peer_bytes;
+    assert!(
+        peer_bytes <= SEARCH_STATE_BYTES,
+        "known issue: a gateway receives more buckets than its budget"
+    );
 }
