@@ -1,5 +1,6 @@
 //! Splits and changes of the standby count, under load and with a fault at each step.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -364,4 +365,32 @@ fn concurrent_updates_of_different_settings_all_take_effect() {
         );
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a split into 1,024 shards delays writes")]
+fn known_issue_split_into_very_many_shards_delays_writes() {
+    let [narrow_latency, wide_latency] = [2, 1024].map(|shard_count| {
+        let max_latency = Cell::new(Duration::ZERO);
+        let result = run_simulation(0, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            let workload = Workload::create(cluster.clone(), 1, 1).await?;
+            let workload = workload.with_split_factor(shard_count);
+            cluster.wait_until_green().await?;
+            let clients = workload.start_clients(1, 100);
+            update_settings(&workload, json!({"number_of_shards": shard_count})).await?;
+            sleep(SECOND).await;
+            drop(clients);
+            for call in workload.history.lock().summarize_writes() {
+                max_latency.set(max_latency.get().max(call.latency));
+            }
+            Ok(())
+        });
+        result.unwrap();
+        max_latency.get()
+    });
+    assert!(
+        wide_latency < 2 * narrow_latency,
+        "known issue: a split into 1,024 shards delays writes by {wide_latency:?}, and one into 2 by {narrow_latency:?}"
+    );
 }
