@@ -13,3 +13,5 @@ It never had a row, so deleting it and creating it again loses nothing.
 **Test.** `index_whose_creation_was_interrupted_before_the_upgrade_opens` failed before the fix. `objects_that_were_lost_before_the_upgrade_are_named` now also removes one of two shards.
 
 **Cost.** One LIST while the state has version 1.
+
+**Undone.** This fix [opened a lost shard empty](new-upgrade-opens-lost-shard.md), so the bug is open again, and its test is now `known_issue_index_whose_creation_was_interrupted_before_the_upgrade_is_red`.

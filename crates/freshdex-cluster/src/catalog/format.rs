@@ -18,8 +18,6 @@ use super::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, Split};
 
 /// How long a holder of a version 1 record serves after a renewal.
 const VERSION_1_LEASE_MS: u64 = 1400;
-/// Version 1 does not record which shards have a manifest. An owner usually has one this long after its epoch started.
-const VERSION_1_CLAIM_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseRecord {
@@ -360,12 +358,8 @@ struct IndexV1 {
 }
 
 impl LeaseRecordV1 {
-    /// Returns the equivalent record, which names no object yet, and its state. `index_directories` are the
-    /// names of those that the store has.
-    pub(super) fn convert_record(
-        self,
-        index_directories: &[String],
-    ) -> Result<(LeaseRecord, ClusterState)> {
+    /// Returns the equivalent record, which names no object yet, and its state.
+    pub(super) fn convert_record(self) -> Result<(LeaseRecord, ClusterState)> {
         let state = self.state;
         let holder = state.members.get(&state.coordinator).cloned();
         let record = LeaseRecord {
@@ -387,19 +381,10 @@ impl LeaseRecordV1 {
                 catalog_id: None,
             },
         };
-        let claimed_through_micros = (self.clock_limit_micros)
-            .saturating_sub((VERSION_1_LEASE_MS + VERSION_1_CLAIM_MS) * 1000);
-        let stored_ids: BTreeSet<IndexId> = index_directories
-            .iter()
-            .filter_map(|name| name.parse().ok())
-            .collect();
         let convert_index = |(id, stored): (IndexId, IndexStateV1)| {
-            let was_claimed = |shard: &StoredPlacement| {
-                (shard.epoch > 0 && shard.start_micros <= claimed_through_micros)
-                    || (shard.epoch > 1 && stored_ids.last() > Some(&id))
-            };
-            // If any shard has objects, those show whether the index has taken writes, and need no estimate.
-            let has_manifest = !stored_ids.contains(&id) && stored.shards.iter().all(was_claimed);
+            // Version 1 does not record which shards have a manifest. An index can have taken writes once all its
+            // shards were assigned, and a lost shard can have held the only proof of them.
+            let has_manifest = stored.shards.iter().all(|shard| shard.epoch > 0);
             let convert_placement = |stored: StoredPlacement| Placement {
                 has_manifest,
                 ..stored.into()

@@ -113,7 +113,7 @@ pub(crate) async fn load_state(
         let Some(Versioned { value, version }) = read_record_object(store, known).await? else {
             return Ok(None);
         };
-        let (record, inline_state) = decode_record(store, &value).await?;
+        let (record, inline_state) = decode_record(&value)?;
         check_record(&record, known)?;
         check_cluster_version(record.state.cluster_version, &supported_versions)
             .map_err(LoadError::Incompatible)?;
@@ -152,17 +152,12 @@ async fn read_record_object(
         .ok_or_else(|| create_missing_error(LEASE_PATH))
 }
 
-async fn decode_record(
-    store: &Store,
-    object: &Bytes,
-) -> Result<(LeaseRecord, Option<ClusterState>)> {
+fn decode_record(object: &Bytes) -> Result<(LeaseRecord, Option<ClusterState>)> {
     if LeaseRecordV1::FORMAT
         .open_object(LEASE_PATH, object)
         .is_ok()
     {
-        let index_directories = store.list_directories(INDEXES_DIRECTORY).await;
-        let (record, state) =
-            LeaseRecordV1::decode_record(LEASE_PATH, object)?.convert_record(&index_directories)?;
+        let (record, state) = LeaseRecordV1::decode_record(LEASE_PATH, object)?.convert_record()?;
         return Ok((record, Some(state)));
     }
     Ok((LeaseRecord::decode_record(LEASE_PATH, object)?, None))

@@ -191,40 +191,74 @@ fn encode_version_1_record(magic: &[u8; 4], record: &Value) -> Vec<u8> {
         .into()
 }
 
-#[tokio::test]
-async fn index_whose_creation_was_interrupted_before_the_upgrade_opens() -> Result<()> {
-    for has_first_manifest in [true, false] {
-        let mut objects = read_objects("version-1-killed")?;
-        objects.retain(|path, _| path.starts_with("cluster/"));
-        if has_first_manifest {
-            let table = json!({"format_version": 1, "flushed": {"timestamp": 0, "version": 0}, "families": {}});
-            let manifest = json!({"revision": 1, "epoch": 1, "replay_point": {"epoch": 1, "sequence": 0}, "table": table});
-            objects.insert(
-                "indexes/0/0/manifest".into(),
-                encode_version_1_record(b"FDXM", &manifest),
-            );
-        } else {
-            // A restart has just assigned the shards again.
-            let mut record: Value =
-                serde_json::from_slice(&objects["cluster/state"][HEADER_BYTES..])?;
-            let start_micros = record["clock_limit_micros"]
-                .as_u64()
-                .context("no clock limit")?
-                - 1_500_000;
-            for shard_id in 0..2 {
-                let placement = &mut record["state"]["indexes"]["0"]["shards"][shard_id];
-                placement["epoch"] = json!(2);
-                placement["start_micros"] = json!(start_micros);
-            }
-            objects.insert(
-                "cluster/state".into(),
-                encode_version_1_record(b"FDXC", &record),
-            );
-        }
-        let (_directory, cluster) = start_cluster(objects, 1, &[]).await?;
-        cluster.wait_until_green(TIMEOUT).await?;
+/// Returns whether the upgrade opens an index whose shards have just been assigned in `epochs`, and have no objects
+/// except, if `has_first_manifest`, the initial manifest of shard 0.
+async fn upgrade_index_without_logs(has_first_manifest: bool, epochs: [u64; 2]) -> Result<bool> {
+    let mut objects = read_objects("version-1-killed")?;
+    objects.retain(|path, _| path.starts_with("cluster/"));
+    if has_first_manifest {
+        let table =
+            json!({"format_version": 1, "flushed": {"timestamp": 0, "version": 0}, "families": {}});
+        let manifest = json!({"revision": 1, "epoch": 1, "replay_point": {"epoch": 1, "sequence": 0}, "table": table});
+        objects.insert(
+            "indexes/0/0/manifest".into(),
+            encode_version_1_record(b"FDXM", &manifest),
+        );
     }
+    let mut record: Value = serde_json::from_slice(&objects["cluster/state"][HEADER_BYTES..])?;
+    let start_micros = record["clock_limit_micros"]
+        .as_u64()
+        .context("no clock limit")?
+        - 1_500_000;
+    for (shard_id, epoch) in epochs.into_iter().enumerate() {
+        let placement = &mut record["state"]["indexes"]["0"]["shards"][shard_id];
+        placement["epoch"] = json!(epoch);
+        placement["start_micros"] = json!(start_micros);
+        if epoch == 0 {
+            placement["owner"] = Value::Null;
+        }
+    }
+    objects.insert(
+        "cluster/state".into(),
+        encode_version_1_record(b"FDXC", &record),
+    );
+    let (_directory, cluster) = start_cluster(objects, 1, &[]).await?;
+    wait_until(TIMEOUT, async || {
+        let health = cluster.get_clients()[0]
+            .get_json("/_cluster/health")
+            .await?;
+        let is_green = health["status"] == "green";
+        ensure!(
+            is_green || health.to_string().contains("manifest is missing"),
+            "{health}"
+        );
+        Ok(is_green)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn lost_shard_with_the_only_writes_does_not_open_empty_after_the_upgrade() -> Result<()> {
+    assert!(!upgrade_index_without_logs(true, [1, 1]).await?);
+    assert!(!upgrade_index_without_logs(false, [2, 2]).await?);
     Ok(())
+}
+
+#[tokio::test]
+async fn index_with_a_shard_that_was_never_assigned_opens_after_the_upgrade() -> Result<()> {
+    assert!(upgrade_index_without_logs(false, [2, 0]).await?);
+    Ok(())
+}
+
+/// Version 1 leaves the same objects after an interrupted creation as after the loss of a shard.
+#[tokio::test]
+#[should_panic(expected = "known issue: an interrupted creation is red after the upgrade")]
+async fn known_issue_index_whose_creation_was_interrupted_before_the_upgrade_is_red() {
+    let is_green = upgrade_index_without_logs(true, [1, 1]).await.unwrap();
+    assert!(
+        is_green,
+        "known issue: an interrupted creation is red after the upgrade"
+    );
 }
 
 /// Writes a row above the document limit, a large row with many patches, and a delete.
