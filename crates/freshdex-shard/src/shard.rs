@@ -75,10 +75,7 @@ impl Tiers {
                 let memtables = frozen
                     .filter(|source| source.get_entry_count() > 0)
                     .chain([&self.active.memtables[family_id]]);
-                let files = family
-                    .files
-                    .iter()
-                    .filter(|file| !matches!(file.source, Source::Stored(_)));
+                let files = family.files.iter();
                 FamilySources {
                     index_files: files
                         .map(|file| (file.description.file.clone(), file.content.clone()))

@@ -76,7 +76,7 @@ pub struct FamilySources {
     pub ordered: Vec<OrderedSource>,
     pub text: Vec<TextSource>,
     pub vector: Vec<VectorSource>,
-    /// The files of an index. Unlike payloads, their entries have no checksums.
+    /// The files of the family. Entries of indexes and row ids of payloads have no checksums of their own.
     pub index_files: Vec<(FileReference, FileContent)>,
 }
 

@@ -333,6 +333,8 @@ impl<'a> VectorIndex<'a> {
 
     /// Iterates over all stored vectors in file order, including those that are not live in this snapshot.
     pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryPosition<'a>, &'a [u8])> + use<'a> {
+        // The checksum of a payload does not cover its row id, which only a scan takes from this file.
+        self.snapshot.record_index_use(self.vectors_family);
         let index = *self;
         self.vectors.scan_payloads().inspect(move |(position, _)| {
             if !position.is_intact() {

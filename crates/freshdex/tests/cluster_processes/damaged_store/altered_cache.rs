@@ -192,6 +192,36 @@ async fn altered_vector_is_not_scored() -> Result<()> {
 }
 
 #[tokio::test]
+async fn altered_row_id_of_a_vector_deletes_no_row() -> Result<()> {
+    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
+    let parameters = json!({"field": "embedding", "query_value": [0, 0], "space_type": "l2"});
+    let script = json!({"lang": "knn", "source": "knn_score", "params": parameters});
+    let query = json!({"script_score": {"query": {"match_all": {}}, "script": script}});
+    let request = json!({"query": query, "size": 3, "_source": false});
+    let expected_ids = fixture.search_ids(request.clone()).await?;
+    let last_vector = [(ROW_COUNT - 1) as f32, 0.0].map(f32::to_le_bytes);
+    let first_offset = fixture.find_offset(last_vector.as_flattened())? + size_of_val(&last_vector);
+    for offset in first_offset..first_offset + 40 {
+        fixture.flip_bits(offset, 1)?;
+        let ids = fixture.search_ids(request.clone()).await;
+        if ids.is_ok_and(|ids| ids != expected_ids) {
+            let body = json!({"query": query, "sort": ["_score"], "max_docs": 3});
+            let deletion = fixture
+                .client
+                .post_json("/items/_delete_by_query", body)
+                .await;
+            assert!(deletion.is_err(), "{deletion:?}");
+            let ids = wait_until(TIMEOUT, async || fixture.search_ids(request.clone()).await);
+            assert_eq!(ids.await?, expected_ids);
+            return Ok(());
+        }
+        fixture.read_price().await?;
+        fixture.flip_bits(offset, 0)?;
+    }
+    bail!("no flipped bit has changed the hits")
+}
+
+#[tokio::test]
 async fn altered_posting_deletes_no_row() -> Result<()> {
     let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
     if !fixture.alter_posting().await? {
