@@ -264,10 +264,7 @@ impl Gateway {
         request: &Arc<SearchRequest>,
         is_slow: bool,
     ) -> Result<MergedResult> {
-        let options = RankOptions {
-            retains_snapshots: is_slow,
-            ..RankOptions::new(request.limit, 0)
-        };
+        let options = RankOptions::for_row_selection(request.limit, is_slow);
         let ranked = self
             .rank_shards(plan, request, |_| true, |_| options.clone())
             .await?;
@@ -296,9 +293,10 @@ impl Gateway {
             let choose_options = move |assignment: &Assignment| {
                 let share =
                     (assignment.shard_ids.len() + known_count) as f64 / f64::from(shard_count);
+                let options = RankOptions::new(hit_limit, choose_prefetch_count(request, share));
                 RankOptions {
-                    known_results: known_results.clone(),
-                    ..RankOptions::new(hit_limit, choose_prefetch_count(request, share))
+                    known_results: known_results.clone().or(options.known_results),
+                    ..options
                 }
             };
             self.rank_shards(

@@ -147,10 +147,10 @@ impl ReplicaHost {
 }
 
 /// Returns whether `read`, if it has a pin, can decide which rows a scroll returns or a change by query changes.
-fn selects_scrolled_rows(read: &ShardRead) -> bool {
+pub(super) fn selects_scrolled_rows(read: &ShardRead) -> bool {
     match read {
         ShardRead::Match { .. } => true,
-        ShardRead::Rank { options, .. } => options.prefetch_count == 0,
+        ShardRead::Rank { options, .. } => options.is_row_selection(),
         _ => false,
     }
 }

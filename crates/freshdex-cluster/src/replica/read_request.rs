@@ -111,7 +111,7 @@ pub(crate) struct RankOptions {
     pub hit_limit: u32,
     /// The node fetches its documents among this many best hits of its own results and `known_results`.
     pub prefetch_count: u32,
-    /// The results of the gateway's shards.
+    /// The results of the gateway's shards. A search sets it, if only to an empty list, whenever `prefetch_count` is 0.
     pub known_results: Option<Arc<Vec<ShardResult>>>,
     /// Whether the snapshots stay available to later phases, however long this one takes.
     pub retains_snapshots: bool,
@@ -122,9 +122,24 @@ impl RankOptions {
         Self {
             hit_limit,
             prefetch_count,
-            known_results: None,
+            known_results: (prefetch_count == 0).then(Arc::default),
             retains_snapshots: false,
         }
+    }
+
+    /// Returns the options for the rows of a scroll or of a `knn` clause.
+    pub fn for_row_selection(hit_limit: u32, retains_snapshots: bool) -> Self {
+        Self {
+            hit_limit,
+            prefetch_count: 0,
+            known_results: None,
+            retains_snapshots,
+        }
+    }
+
+    /// Returns whether these options are from [`Self::for_row_selection`].
+    pub fn is_row_selection(&self) -> bool {
+        self.prefetch_count == 0 && self.known_results.is_none()
     }
 }
 
@@ -143,4 +158,27 @@ pub(crate) enum ReadReply {
     Searched(SearchResponse),
     Statistics(TextStatistics),
     Matches(MatchList),
+}
+
+#[cfg(test)]
+mod tests {
+    use freshdex_core::query::Query;
+
+    use super::*;
+    use crate::replica::read::selects_scrolled_rows;
+
+    #[test]
+    fn search_without_prefetch_does_not_verify_whole_indexes() {
+        let create_read = |options| ShardRead::Rank {
+            shard_ids: vec![0],
+            request: Arc::new(SearchRequest::new(Query::MatchAll, 10)),
+            options,
+        };
+        assert!(!selects_scrolled_rows(&create_read(RankOptions::new(
+            10, 0
+        ))));
+        assert!(selects_scrolled_rows(&create_read(
+            RankOptions::for_row_selection(10, false)
+        )));
+    }
 }
