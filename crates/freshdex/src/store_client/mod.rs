@@ -19,6 +19,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
 use self::credentials::PrefetchedCredentials;
+use self::probe::ReadBackProbe;
 use self::transport::StoreConnector;
 
 /// The longest request, which is the transfer of one 8 MiB chunk. Slow requests are hedged long before this.
@@ -108,8 +109,10 @@ impl ClientFactory {
         if builders.is_empty() {
             builders.push(common);
         }
-        let add_connector =
-            |builder: AmazonS3Builder| builder.with_http_connector(StoreConnector::default());
+        let add_connector = |builder: AmazonS3Builder| {
+            let probe = ReadBackProbe::new(builder.clone(), options.store.prefix.clone());
+            builder.with_http_connector(StoreConnector::with_probe(probe))
+        };
         Ok(Self {
             builders: builders.into_iter().map(add_connector).collect(),
             prefix: options.store.prefix.clone(),

@@ -12,7 +12,7 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutOptions};
 
 use super::build_client;
-use super::transport::{AlteredBody, RateLimitProbe, Refusal};
+use super::transport::{AlteredBody, RateLimitProbe, Refusal, StoreConnector};
 
 const PROBE_BODY: &str = "0";
 const ALTERED_PROBE_BODY: &str = "1";
@@ -23,15 +23,44 @@ const ATTEMPTS_PER_WARNING: usize = 10;
 /// Random errors do not refuse this many overwrites in a row while they spare the PUTs between them.
 const OVERWRITE_ATTEMPT_COUNT: usize = 8;
 
+fn create_probe_path(prefix: &Path) -> Result<Path> {
+    let token: u64 = rand::random();
+    Ok(Path::parse(format!(
+        "{prefix}/cluster/probes/{token:016x}"
+    ))?)
+}
+
+/// Tells a store that has stopped sending request ids from a proxy that answers in its place.
+#[derive(Debug)]
+pub(super) struct ReadBackProbe {
+    builder: AmazonS3Builder,
+    prefix: Path,
+}
+
+impl ReadBackProbe {
+    pub(super) fn new(builder: AmazonS3Builder, prefix: Path) -> Self {
+        Self { builder, prefix }
+    }
+
+    /// Returns whether the endpoint stores and returns a new object, with no request id in either response.
+    pub(super) async fn is_store_without_request_ids(&self) -> Result<bool> {
+        let connector = StoreConnector::default();
+        let client = build_client(self.builder.clone().with_http_connector(connector.clone()))?;
+        let path = create_probe_path(&self.prefix)?;
+        let content = rand::random::<u64>().to_string();
+        client.put(&path, content.clone().into()).await?;
+        let stored_content = async { client.get(&path).await?.bytes().await }.await;
+        drop(client.delete(&path).await);
+        Ok(stored_content? == content && !connector.has_received_request_id())
+    }
+}
+
 /// Returns `builder` with the cheapest checksum that the store verifies, and a way to delete that it supports.
 pub(super) async fn adapt_builder(
     builder: &AmazonS3Builder,
     prefix: &Path,
 ) -> Result<AmazonS3Builder> {
-    let path = Path::parse(format!(
-        "{prefix}/cluster/probes/{:016x}",
-        rand::random::<u64>()
-    ))?;
+    let path = create_probe_path(prefix)?;
     let (builder, client) = select_checksum(builder, &path).await?;
     let mut control_paths = Vec::new();
     let overwrite_result = check_overwrite_rate(&client, &path, &mut control_paths).await;

@@ -313,3 +313,55 @@ async fn answer_without_the_request_id_of_earlier_ones_is_a_failure() {
         assert_eq!(send_each_request(&factory, key).await, [expected; 4]);
     }
 }
+
+#[tokio::test]
+async fn store_that_stops_sending_request_ids_is_accepted_after_a_probe() {
+    static PROBE_BODY: Mutex<&str> = Mutex::new("");
+    let select_answer = |request: &Parts, body: &[u8]| -> (Answer, Headers) {
+        let uri = request.uri.to_string();
+        if uri.contains("original") {
+            return (
+                create_success(request),
+                &[LAST_MODIFIED, ("x-amz-request-id", "1")],
+            );
+        }
+        let mut probe_body = PROBE_BODY.lock().unwrap();
+        match (uri.contains("/probes/"), &request.method) {
+            (true, &Method::PUT) => *probe_body = String::from_utf8(body.into()).unwrap().leak(),
+            (true, &Method::GET) => return ((200, *probe_body), &[LAST_MODIFIED]),
+            _ => {}
+        }
+        (create_success(request), &[LAST_MODIFIED])
+    };
+    let (factory, _) = start_server_with_headers(&[], select_answer).await;
+    assert_eq!(send_each_request(&factory, "original").await, [true; 4]);
+    assert!(!send_each_request(&factory, "key").await[0]);
+    let recovery = async { while send_each_request(&factory, "key").await != [true; 4] {} };
+    let result = tokio::time::timeout(std::time::Duration::from_secs(20), recovery).await;
+    result.expect("responses without a request id are still refused");
+}
+
+#[tokio::test]
+async fn proxy_without_request_ids_that_stores_nothing_fails_the_probe() {
+    let select_answer = |request: &Parts, _: &[u8]| -> (Answer, Headers) {
+        match request.uri.to_string().contains("original") {
+            true => (
+                create_success(request),
+                &[LAST_MODIFIED, ("x-amz-request-id", "1")],
+            ),
+            false => (create_success(request), &[LAST_MODIFIED]),
+        }
+    };
+    let (factory, requests) = start_server_with_headers(&[], select_answer).await;
+    assert_eq!(send_each_request(&factory, "original").await, [true; 4]);
+    let is_probe =
+        |request: &&Parts| request.method == Method::PUT && request.uri.path().contains("/probes/");
+    let two_probes = async {
+        while requests.lock().unwrap().iter().filter(is_probe).count() < 2 {
+            assert_eq!(send_each_request(&factory, "key").await, [false; 4]);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    let result = tokio::time::timeout(std::time::Duration::from_secs(20), two_probes).await;
+    result.expect("the probe was not repeated");
+}

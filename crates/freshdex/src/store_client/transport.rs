@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use super::http_client::build_http_client;
 use super::pacing::{PacedUploader, pace_download};
+use super::probe::ReadBackProbe;
 use super::validation::{Operation, ResponseValidator};
 
 const REFUSAL_STATUSES: [StatusCode; 4] = [
@@ -61,8 +62,18 @@ struct ErrorDocument {
 }
 
 /// Creates the clients of one endpoint.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct StoreConnector(Arc<ResponseValidator>);
+
+impl StoreConnector {
+    pub(super) fn with_probe(probe: ReadBackProbe) -> Self {
+        Self(Arc::new(ResponseValidator::with_probe(probe)))
+    }
+
+    pub(super) fn has_received_request_id(&self) -> bool {
+        self.0.has_received_request_id()
+    }
+}
 
 impl HttpConnector for StoreConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {

@@ -3,13 +3,19 @@
 //! The S3 client takes any such response with an ETag for a stored object, and any XML or HTML document for an empty
 //! listing. The maintenance page of a proxy is both.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use http::{Method, StatusCode};
 use object_store::client::{HttpRequest, HttpResponse};
 use serde::Deserialize;
+use tokio::sync::Mutex;
 
+use super::probe::ReadBackProbe;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_ID_HEADER: &str = "x-amz-request-id";
 
 /// The requests whose success a node relies on. A deletion without effect leaves only garbage, which is listed again.
@@ -51,11 +57,41 @@ enum ListDocument {
 pub(super) struct ResponseValidator {
     /// Per [`Operation`], whether a valid response has had a request id. Some stores send none.
     has_sent_request_id: [AtomicBool; 3],
+    /// Locked while it runs, and for [`PROBE_INTERVAL`] afterward. The probe's own client has none.
+    probe: Option<Arc<Mutex<ReadBackProbe>>>,
 }
 
 impl ResponseValidator {
+    pub(super) fn with_probe(probe: ReadBackProbe) -> Self {
+        Self {
+            probe: Some(Arc::new(probe.into())),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn has_received_request_id(&self) -> bool {
+        (self.has_sent_request_id.iter()).any(|flag| flag.load(Relaxed))
+    }
+
+    /// Stops requiring request ids if the probe shows that the store itself sends none.
+    fn start_probe(self: &Arc<Self>) {
+        let Some(Ok(probe)) = self.probe.clone().map(Mutex::try_lock_owned) else {
+            return;
+        };
+        let validator = self.clone();
+        tokio::spawn(async move {
+            if let Ok(true) = probe.is_store_without_request_ids().await {
+                tracing::warn!("the object store no longer sends the header {REQUEST_ID_HEADER}");
+                for flag in &validator.has_sent_request_id {
+                    flag.store(false, Relaxed);
+                }
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        });
+    }
+
     pub(super) async fn validate_response(
-        &self,
+        self: &Arc<Self>,
         operation: Operation,
         response: HttpResponse,
     ) -> Result<HttpResponse> {
@@ -67,10 +103,10 @@ impl ResponseValidator {
         );
         let has_request_id = response.headers().contains_key(REQUEST_ID_HEADER);
         let has_sent_request_id = &self.has_sent_request_id[operation as usize];
-        ensure!(
-            has_request_id || !has_sent_request_id.load(Relaxed),
-            "it lacks the header {REQUEST_ID_HEADER}, which earlier responses had"
-        );
+        if !has_request_id && has_sent_request_id.load(Relaxed) {
+            self.start_probe();
+            bail!("it lacks the header {REQUEST_ID_HEADER}, which earlier responses had");
+        }
         let response = validate_body(operation, response).await?;
         has_sent_request_id.fetch_or(has_request_id, Relaxed);
         Ok(response)
