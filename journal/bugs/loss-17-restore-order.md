@@ -14,6 +14,7 @@ Garbage collection then deleted the segments that had returned after the seal.
 The first owner now stores a second object, `created`, and the 2,500 seeds pass with the test unchanged.
 
 **What remains.** If no node sees the loss, because nothing proves it or because the first segment is back before the first takeover, the log is still sealed early. That is now reported, and cannot be undone: later writes have the same sequence numbers.
+`known_issue_segments_that_return_after_the_seal_are_not_replayed` shows it.
 
 **Tests.** `segments_that_are_put_back_in_ascending_order_are_all_replayed` and `segments_that_are_put_back_after_the_seal_are_kept_and_reported` failed before the fix.
 The tests that put back a whole log or directory now also require that the shard stays red, and then delete the marker.

@@ -62,7 +62,7 @@ async fn seal_epoch(
 }
 
 /// Returns the object that occupies `position` afterward: a seal, or a segment that its owner created first.
-async fn create_seal(
+pub(crate) async fn create_seal(
     store: &Store,
     directory: &str,
     position: LogPosition,

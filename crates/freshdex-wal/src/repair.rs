@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::{Error, Result};
 
+use crate::fencing::create_seal;
 use crate::reader::{list_log_objects, list_segments, parse_segments};
 use crate::segment::{Epoch, LogPosition, decode_segment, is_seal_size};
 use crate::store::Store;
@@ -130,6 +131,22 @@ pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
     };
     Err(Error::internal(format!(
         "each segment from {first_path} to {last_path} was put back after the log had been sealed, so the shard lacks \
-         its writes; send them again, and then delete these segments"
+         its writes; send them again, flush the index, and then delete these segments"
     )))
+}
+
+/// Creates each seal of `recorded_ends` that `objects` lacks, because a segment that replaced it has been deleted.
+pub async fn restore_seals(
+    store: &Store,
+    directory: &str,
+    objects: &[(String, u64)],
+    recorded_ends: &EpochEnds,
+) {
+    let sizes = parse_segments(objects, LogPosition::START);
+    for (&epoch, &sequence) in recorded_ends {
+        let position = LogPosition { epoch, sequence };
+        if !sizes.contains_key(&position) {
+            create_seal(store, directory, position, sequence).await;
+        }
+    }
 }

@@ -57,7 +57,7 @@ impl LogPosition {
         format!("{directory}/{:010}/{:012}", self.epoch, self.sequence)
     }
 
-    pub(crate) fn parse_path(path: &str) -> Option<Self> {
+    pub fn parse_path(path: &str) -> Option<Self> {
         let mut components = path.rsplit('/');
         let sequence = components.next()?.parse().ok()?;
         Some(Self {

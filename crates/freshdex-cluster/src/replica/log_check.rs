@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_wal::{
-    Epoch, LogContent, LogPosition, Store, create_repair_marker, is_repair_marker,
+    Epoch, LogContent, LogPosition, Store, create_repair_marker, is_repair_marker, is_seal_size,
     read_last_records,
 };
 use futures::future::join_all;
@@ -108,6 +108,19 @@ impl LogRequirements {
         self.flushed_through > Timestamp::ZERO || !self.bounds.is_empty() || self.has_operations
     }
 
+    /// Returns whether the stored log lacks a batch that another shard has committed. Garbage collection keeps the
+    /// last prepare, so this needs no replay point.
+    async fn is_log_below_bound(&self, store: &Store, key: ShardKey) -> bool {
+        let bound = self.bounds.get_bound(key.shard_id);
+        if bound == Timestamp::ZERO {
+            return false;
+        }
+        let directory = key.to_wal_directory();
+        let records = read_last_records(store, &directory, LogPosition::START, usize::MAX).await;
+        let log = records.and_then(|records| decode_log(&records));
+        log.is_ok_and(|log| (log.prepares.iter()).all(|prepare| prepare.prepare_timestamp < bound))
+    }
+
     /// Returns the committed batches that a replica at `position` has yet to read from its log.
     fn list_required_batches(&self, key: ShardKey, position: ReplicaPosition) -> BTreeSet<BatchId> {
         let batches = self.committed_batches.iter();
@@ -192,20 +205,54 @@ pub(super) async fn start_repair(
     describe_repair(&loss.message, &marker_path)
 }
 
+pub(super) fn get_directory_marker_path(key: ShardKey) -> String {
+    format!("{}/created", key.to_directory())
+}
+
 /// Gives the shard a second object, so that the loss of its manifest differs from that of its whole directory. A
 /// claimant of a later epoch creates seals, which serve as well.
 pub(super) async fn create_directory_marker(store: &Store, key: ShardKey, epoch: Epoch) {
     if epoch == LogPosition::START.epoch {
-        let path = format!("{}/created", key.to_directory());
+        let path = get_directory_marker_path(key);
         store.put_object(&path, "created".into()).await;
     }
 }
 
-/// Returns whether the shard has had an owner, and has lost all of its objects.
-pub(super) async fn is_directory_lost(store: &Store, index: &IndexState, key: ShardKey) -> bool {
-    index.shards[key.shard_id as usize].has_manifest
-        && (store.list_objects(&key.to_directory()).await.iter())
-            .all(|(path, _)| is_repair_marker(path))
+/// Returns whether the end of the log, or the whole directory, is proven to be lost without the manifest.
+///
+/// A listing counts only if it shows an object that was written just before it.
+pub(super) async fn is_log_lost(
+    store: &Store,
+    index: &IndexState,
+    key: ShardKey,
+    requirements: &LogRequirements,
+) -> bool {
+    let directory = key.to_directory();
+    let probe_path = format!("{directory}/listing-probe");
+    let files_prefix = format!("{directory}/files/");
+    let shows_loss = |objects: &[(String, u64)]| {
+        let is_segment = |(path, size_bytes): &(String, u64)| {
+            path.starts_with(&key.to_wal_directory())
+                && LogPosition::parse_path(path).is_some()
+                && !is_seal_size(*size_bytes)
+        };
+        let is_empty =
+            (objects.iter()).all(|(path, _)| is_repair_marker(path) || *path == probe_path);
+        // A flush keeps the segment at its replay point.
+        let has_flushed = objects
+            .iter()
+            .any(|(path, _)| path.starts_with(&files_prefix));
+        (is_empty && index.shards[key.shard_id as usize].has_manifest)
+            || (has_flushed && !objects.iter().any(is_segment))
+    };
+    let mut objects = store.list_objects(&directory).await;
+    if !shows_loss(&objects) && !requirements.is_log_below_bound(store, key).await {
+        return false;
+    }
+    store.put_object(&probe_path, "probe".into()).await;
+    objects = store.list_objects(&directory).await;
+    objects.iter().any(|(path, _)| *path == probe_path)
+        && (shows_loss(&objects) || requirements.is_log_below_bound(store, key).await)
 }
 
 /// Lets a node's concurrent takeovers in one index share a read, whose cost grows with the shard count.

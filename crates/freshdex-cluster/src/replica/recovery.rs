@@ -11,8 +11,8 @@ use futures::FutureExt;
 
 use super::engine::Engine;
 use super::log_check::{
-    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker,
-    is_directory_lost, start_repair,
+    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker, is_log_lost,
+    start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
@@ -113,7 +113,7 @@ pub(super) async fn take_over_shard(
     let mut manifest = match claim.await {
         Ok(Some(manifest)) => manifest,
         Ok(None) => return Ok(None),
-        Err(loss) if is_directory_lost(store, &index, key).await => {
+        Err(loss) if is_log_lost(store, &index, key, &requirements).await => {
             return Err(start_repair(store, key, LogPosition::START, epoch, loss).await);
         }
         Err(error) => return Err(error),

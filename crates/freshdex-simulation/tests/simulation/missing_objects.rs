@@ -1,5 +1,7 @@
 //! A lost, outdated or seemingly absent object never counts as empty state.
 
+mod partial_repair;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -355,7 +357,7 @@ fn segments_that_are_put_back_in_ascending_order_are_all_replayed() {
 
 #[test]
 fn segments_that_are_put_back_after_the_seal_are_kept_and_reported() {
-    run_with_shards(4, 1, async |fixture| {
+    run_with_shards(6, 1, async |fixture| {
         let cluster = &fixture.workload.cluster;
         fixture.write_batches().await?;
         let remaining_segments = fixture.list_shard_objects("wal/");
@@ -379,7 +381,11 @@ fn segments_that_are_put_back_after_the_seal_are_kept_and_reported() {
         sleep(10 * SECOND).await;
         fixture.start_nodes();
         cluster.wait_until_green().await?;
-        fixture.write_and_merge().await?;
+        let is_flushed = fixture.seed < 4;
+        match is_flushed {
+            true => fixture.write_and_merge().await?,
+            false => fixture.write_batches().await?,
+        }
         if fixture.seed >= 2 {
             fixture.stop_nodes().await;
             fixture.start_nodes();
@@ -390,12 +396,26 @@ fn segments_that_are_put_back_after_the_seal_are_kept_and_reported() {
         fixture.put_objects(late_segments.clone());
         sleep(40 * SECOND).await;
         fixture.check_red_reason("was put back after").await?;
-        let segments = fixture.replace_shard_objects("wal/0000000001/", sealed_log);
+        let segments = fixture.list_shard_objects("wal/0000000001/");
         ensure!(
             late_segments.keys().all(|path| segments.contains_key(path)),
             "a segment was deleted"
         );
-        cluster.wait_until_green().await.map(drop)
+        for path in late_segments.keys() {
+            cluster.store.remove_object(path);
+        }
+        if !is_flushed {
+            fixture.stop_nodes().await;
+            fixture.start_nodes();
+            sleep(40 * SECOND).await;
+        }
+        cluster.wait_until_green().await?;
+        let seal_path = late_segments.keys().next().context("no segment is late")?;
+        ensure!(
+            cluster.store.list_objects().get(seal_path) == Some(&sealed_log[seal_path]),
+            "the seal {seal_path} is missing"
+        );
+        Ok(())
     });
 }
 

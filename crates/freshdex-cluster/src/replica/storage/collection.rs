@@ -11,11 +11,13 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_shard::FileReference;
 use freshdex_wal::{
-    Epoch, EpochEnds, list_obsolete_segments, list_unreplayed_segments, report_unreplayed_segments,
+    Epoch, EpochEnds, LogPosition, list_obsolete_segments, list_unreplayed_segments,
+    report_unreplayed_segments, restore_seals,
 };
 use parking_lot::Mutex;
 
 use super::ReplicaStorage;
+use crate::replica::log_check::get_directory_marker_path;
 use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
 
 /// Garbage is collected this long after a commit.
@@ -25,6 +27,8 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 /// Between two such passes of a node, which bounds the requests of one with many shards.
 const IDLE_COLLECTION_SPACING: Duration = Duration::from_secs(1);
+
+const FIRST_WRITE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// No deletion starts later than this after the confirmation of the manifest.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
@@ -99,6 +103,24 @@ pub(super) async fn collect_garbage_forever(
     }
 }
 
+/// Deletes the directory marker after the shard's first write. Until a flush, nothing else would tell the loss of the
+/// manifest and the log from that of an unwritten shard's manifest.
+pub(super) async fn collect_directory_marker(
+    host: &ReplicaHost,
+    storage: &ReplicaStorage,
+) -> Infallible {
+    while storage.get_manifest().table.get_flushed_timestamp() == Timestamp::ZERO {
+        let statistics = storage.shard.get_statistics(Timestamp::MAX);
+        if statistics.tiers.memtable_entries > 0 {
+            let paths = [get_directory_marker_path(storage.key)];
+            host.transfer_store.delete_objects(&paths).await;
+            break;
+        }
+        host.runtime.sleep(FIRST_WRITE_POLL_INTERVAL).await;
+    }
+    std::future::pending().await
+}
+
 /// Returns the time, at or after `now`, of the node's next pass over an idle shard.
 fn reserve_idle_collection(host: &ReplicaHost, now: Time) -> Time {
     let mut last_time = host.last_idle_collection_time.lock();
@@ -136,7 +158,14 @@ async fn collect_garbage(
     let log_objects = store.list_objects(&wal_directory).await;
     let unreplayed_paths =
         list_unreplayed_segments(store, &wal_directory, &log_objects, epoch_ends).await?;
-    let mut paths = list_obsolete_segments(log_objects, manifest.replay_point);
+    let is_in_replayed_range =
+        |path: &String| LogPosition::parse_path(path) >= Some(manifest.replay_point);
+    if unreplayed_paths.iter().any(is_in_replayed_range) {
+        // A flush moves the replay point past the replaced seal, so that no takeover depends on it.
+        let mut signals = storage.signals.lock();
+        signals.requested_freeze = signals.requested_freeze.max(signals.settled_through);
+    }
+    let mut paths = list_obsolete_segments(log_objects.clone(), manifest.replay_point);
     paths.retain(|path| !unreplayed_paths.contains(path));
     let unused_chunks = chunks
         .iter()
@@ -157,6 +186,7 @@ async fn collect_garbage(
         return Ok(CollectionOutcome::Fenced);
     }
     let is_complete = store.delete_objects_before(&paths, deadline).await;
+    restore_seals(store, &wal_directory, &log_objects, epoch_ends).await;
     let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
     // A file that cannot be repaired must not keep the others from it.
     let mut result = report_unreplayed_segments(&unreplayed_paths);
