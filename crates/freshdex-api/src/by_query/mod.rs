@@ -3,6 +3,7 @@
 //! Invariant: each write has the `_seq_no` of the snapshot as its condition, so it never replaces a later write.
 
 mod edit;
+mod membership;
 mod progress;
 mod request;
 mod runner;

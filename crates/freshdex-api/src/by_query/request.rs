@@ -80,6 +80,8 @@ impl ChangeByQuery {
         let sort = body
             .find_member("sort")
             .filter(|sort| **sort != JsonValue::Null);
+        // With `max_docs`, the order of `sort: _doc` selects the rows.
+        search.is_unordered &= change.row_limit == u64::MAX;
         search.is_unordered |= sort.is_none_or(|sort| sort.list_elements().is_empty());
         let member_names = match &change.script {
             // A row may have values that precede `dynamic: true`. A restored index has no history that would tell.

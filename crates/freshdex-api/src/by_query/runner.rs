@@ -4,6 +4,7 @@
 //! slow one, the task pauses and continues with a single batch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use freshdex_core::operation::OperationStatus;
@@ -17,6 +18,7 @@ use tokio::time::sleep;
 
 use super::ChangeByQuery;
 use super::edit::{Edit, create_edits};
+use super::membership::MembershipMonitor;
 use crate::contexts::Task;
 use crate::dispatch::Api;
 use crate::error::ApiError;
@@ -40,8 +42,7 @@ struct Runner<'a> {
     api: &'a Api,
     change: Arc<ChangeByQuery>,
     task: &'a Task,
-    /// Of the cluster state.
-    start_revision: u64,
+    membership: MembershipMonitor<'a>,
 }
 
 pub async fn run_change(
@@ -55,9 +56,12 @@ pub async fn run_change(
         api,
         change: Arc::new(change),
         task,
-        start_revision,
+        membership: MembershipMonitor::new(&*api.service, start_revision),
     };
-    let mut result = runner.run_rounds(&mut *scroll).await;
+    let mut result = tokio::select! {
+        result = runner.run_rounds(&mut *scroll) => result,
+        never = runner.membership.poll_coordinator() => never,
+    };
     let changed_count = task.progress.lock().count_changed_rows();
     if let Err(error) = &mut result
         && changed_count > 0
@@ -114,7 +118,8 @@ impl Runner<'_> {
     async fn throttle_task(&self, delay: Duration) {
         let start_time = Instant::now();
         self.task.progress.lock().throttled_until_millis = delay.as_millis() as u64;
-        self.pause_task(delay).await;
+        let removal = &self.membership.removal;
+        removal.run_until_cancelled(self.pause_task(delay)).await;
         let mut progress = self.task.progress.lock();
         progress.throttled_until_millis = 0;
         progress.throttled_millis += start_time.elapsed().as_millis() as u64;
@@ -180,13 +185,6 @@ impl Runner<'_> {
             true => Err(ApiError::node_stopping()),
             false => Ok(()),
         }
-    }
-
-    /// Returns whether this node has been outside the cluster. Other nodes have then reported the task as ended.
-    async fn has_left_cluster(&self) -> Result<bool, ApiError> {
-        let service = &self.api.service;
-        let members = service.fetch_members().await?;
-        Ok(!members.is_member_since(service.get_process_id(), self.start_revision))
     }
 
     fn is_finished(&self, remaining_count: u64) -> bool {
@@ -295,14 +293,19 @@ impl Runner<'_> {
         sleep(delay).await;
         let start_time = Instant::now();
         while !self.task.cancellation.is_cancelled() {
-            let outcomes = match self.has_left_cluster().await {
+            let outcomes = match self.membership.has_left_cluster().await {
                 Ok(true) => {
                     let reason =
                         "the task has ended, because its node was removed from the cluster";
                     return Err(Error::unavailable(reason).into());
                 }
+                // The reply may have been held by a partition.
+                Ok(false) if self.membership.is_unconfirmed.load(Relaxed) => Err(
+                    Error::unavailable("the coordinator has not confirmed this node's membership")
+                        .into(),
+                ),
                 Ok(false) => self.commit_edits(&edits).await,
-                Err(error) => Err(error),
+                Err(error) => Err(error.into()),
             };
             let error = match outcomes {
                 Ok(outcomes) => self.record_outcomes(&mut edits, outcomes),
@@ -351,7 +354,8 @@ impl Runner<'_> {
     ) -> Result<Vec<Result<OperationStatus, ApiError>>, ApiError> {
         let api = self.api;
         let class = &mut RequestClass::Other;
-        let request = Request::for_batch(api, self.change.parameters.clone(), class);
+        let mut request = Request::for_batch(api, self.change.parameters.clone(), class);
+        request.is_disconnected = self.membership.is_unconfirmed.clone();
         let size_bytes = measure_edits(edits);
         let mut lookup = IndexLookup::default();
         loop {

@@ -100,22 +100,41 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
         is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
     });
-    if id.is_first() {
-        check_overdraft(&request.api.response_budget)?;
+    let process_id = id.context_id.process_id;
+    let read = request.run_until_abandoned(call_process(request.api, process_id, call));
+    if !id.is_first() {
+        return read.await;
     }
+    check_overdraft(&request.api.response_budget)?;
+    // An absent process may still receive an earlier attempt, which then moves the scroll before this one.
+    let is_holder_absent = !request.api.service.list_process_ids().contains(&process_id);
     // A page that is abandoned does not count as returned, so the client's repetition gets it.
-    let read = call_process(request.api, id.context_id.process_id, call);
-    match request.run_until_abandoned(read).await {
+    match request.run_while_connected(read).await? {
         // The scroll may have moved, and a repetition with this id would move it again.
-        Err(error) if id.is_first() && error.status == StatusCode::SERVICE_UNAVAILABLE => {
+        Err(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => {
             Err(id.context_id.create_lost_error(&error.reason).into())
         }
-        Ok(response) if id.is_first() => Ok(Response {
+        Ok(response) if is_holder_absent && is_later_page(&response, id) => {
+            let reason = "a request that was repeated during the absence of its node may have skipped a page";
+            Err(id.context_id.create_lost_error(reason).into())
+        }
+        result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
-            ..response
+            ..result?
         }),
-        result => result,
     }
+}
+
+/// Returns whether `response` is a page after the one that `id` names. `_scroll_id` is the last member of a page.
+fn is_later_page(response: &Response, id: ScrollId) -> bool {
+    let next_id = ScrollId {
+        page_number: id.page_number + 1,
+        ..id
+    };
+    response.status == StatusCode::OK
+        && !response
+            .body
+            .ends_with(format!("\"{next_id}\"}}").as_bytes())
 }
 
 /// Returns the ids in the member `name`: an array, or a comma-separated list. `None` is `_all`.

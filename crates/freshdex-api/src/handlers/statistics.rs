@@ -82,11 +82,11 @@ pub async fn get_index_statistics(request: &mut Request<'_>) -> Result<Response,
         body["indices"][&index.definition.name] = summary;
         all_shards.extend(shards);
     }
-    let replica_count: u64 = all_shards.iter().map(count_replicas).sum();
-    let failed_count = all_shards
+    let (failed_shards, successful_shards): (Vec<_>, Vec<_>) = all_shards
         .iter()
-        .filter(|shard| shard.owner.is_none())
-        .count() as u64;
+        .partition(|shard| shard.owner.is_none() || shard.has_unknown_sizes);
+    let replica_count: u64 = successful_shards.into_iter().map(count_replicas).sum();
+    let failed_count = failed_shards.len() as u64;
     body["_shards"] = json!({"total": replica_count + failed_count, "successful": replica_count, "failed": failed_count});
     body["_all"] = summarize_shards(&all_shards, &metrics);
     Ok(create_json_response(&body))

@@ -1,6 +1,9 @@
 //! Ends requests that can wait for any length of time, when their client has gone or the node stops.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use freshdex_core::service::DISCONNECTION_GRACE_PERIOD;
@@ -27,11 +30,31 @@ impl Request<'_> {
         };
         tokio::select! {
             biased;
-            () = disconnection => Err(Error::unavailable("the client has closed its connection").into()),
+            () = disconnection => Err(create_disconnection_error()),
             result = wait => result.map_err(Into::into),
             () = self.api.shutdown.cancelled() => Err(ApiError::node_stopping()),
         }
     }
+
+    /// Polls `read` only while the connection is open. There is no grace period, because the request may have been in
+    /// the socket for any length of time.
+    pub(super) async fn run_while_connected<T>(
+        &self,
+        read: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        // The connection looks for the end of its input only while the handler is pending.
+        tokio::task::yield_now().await;
+        let mut read = pin!(read);
+        poll_fn(|context| match self.is_disconnected.load(Relaxed) {
+            true => Poll::Ready(Err(create_disconnection_error())),
+            false => read.as_mut().poll(context).map(Ok),
+        })
+        .await
+    }
+}
+
+fn create_disconnection_error() -> ApiError {
+    Error::unavailable("the client has closed its connection").into()
 }
 
 /// Runs `change`, which is safe to repeat and may continue on other nodes.

@@ -28,7 +28,7 @@ impl Search {
             });
         }
         let sort = parameters.find_value("sort").or(body.find_member("sort"));
-        self.is_unordered = self.request.sort.len() == 1
+        self.is_unordered = matches!(&self.request.sort[..], [key] if !key.is_descending)
             && matches!(sort.map(JsonValue::list_elements), Some([key])
                 if matches!(key.get_scalar_text(), Some("_doc" | "_doc:asc")) || key.find_member("_doc").is_some());
         Ok(())

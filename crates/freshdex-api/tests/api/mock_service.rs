@@ -15,8 +15,8 @@ use freshdex_core::operation::{
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, ShardStatus,
-    TierStatistics, WriteOrigin,
+    ClusterStatus, Health, Index, MemberList, NodeStatistics, ProcessId, Service, ShardOperations,
+    ShardStatus, TierStatistics, WriteOrigin,
 };
 use freshdex_core::value::{extract_field_values, write_source_json};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema, Timestamp};
@@ -33,6 +33,13 @@ pub struct State {
     pub pinned_index: Option<Arc<dyn PinnedIndex>>,
     /// What the owner of each shard answers.
     pub shard_tiers: Option<TierStatistics>,
+    pub has_unknown_sizes: bool,
+    /// The last revision of the cluster state that lacked this process, or 0.
+    pub absence_revision: u64,
+    /// Makes `fetch_members` hang.
+    pub is_partitioned: bool,
+    /// The results of the next calls to process 1, which only `fetch_members` lists, and only while there are some.
+    pub call_replies: VecDeque<Result<bytes::Bytes>>,
     pub write_origins: Vec<WriteOrigin>,
     /// The operations of the first shard of each write, refused ones included.
     pub write_attempts: Vec<bytes::Bytes>,
@@ -417,7 +424,7 @@ impl Service for MockService {
             owner: Some(nodes[shard].clone()),
             standbys: vec![nodes[1 - shard].clone()],
             recovering_standbys: Vec::new(),
-            has_unknown_sizes: false,
+            has_unknown_sizes: self.state.lock().has_unknown_sizes,
             unassigned_standby_count: 0,
             read_timestamp: Timestamp::ZERO,
             tiers: TierStatistics {
@@ -453,6 +460,26 @@ impl Service for MockService {
         _: freshdex_core::ShardId,
     ) -> Option<TierStatistics> {
         self.state.lock().shard_tiers
+    }
+
+    async fn fetch_members(&self) -> Result<MemberList> {
+        if self.state.lock().is_partitioned {
+            std::future::pending::<()>().await;
+        }
+        let state = self.state.lock();
+        let absence_revision = state.absence_revision;
+        let other_member = (!state.call_replies.is_empty()).then_some((1, 0));
+        Ok(MemberList {
+            revision: absence_revision + 1,
+            absence_revisions: other_member
+                .into_iter()
+                .chain([(0, absence_revision)])
+                .collect(),
+        })
+    }
+
+    async fn call_process(&self, _: ProcessId, _: bytes::Bytes) -> Result<bytes::Bytes> {
+        self.state.lock().call_replies.pop_front().unwrap()
     }
 
     fn get_node_statistics(&self) -> NodeStatistics {

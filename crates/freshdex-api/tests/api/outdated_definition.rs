@@ -126,3 +126,14 @@ async fn statistics_count_each_row_once_at_the_switch_of_a_split() {
         .expect_json(200);
     assert_eq!(answer["_all"]["primaries"]["docs"]["count"], 60);
 }
+
+#[tokio::test]
+async fn statistics_count_a_shard_with_unknown_sizes_as_failed() {
+    let server = TestServer::start().await;
+    for (has_unknown_sizes, expected_counts) in [(false, [4, 0]), (true, [0, 2])] {
+        server.lock_state().has_unknown_sizes = has_unknown_sizes;
+        let response = server.send_request("GET /shop/_stats", "").await;
+        let shards = &response.expect_json(200)["_shards"];
+        assert_eq!([&shards["successful"], &shards["failed"]], expected_counts);
+    }
+}

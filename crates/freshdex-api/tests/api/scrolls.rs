@@ -1,6 +1,7 @@
 //! Scrolls and changes by query on a mock snapshot.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,10 +10,14 @@ use freshdex_core::Result;
 use freshdex_core::pinned_index::{PinnedIndex, Scroll};
 use freshdex_core::search::{Hit, SearchRequest, SearchResponse};
 use serde_json::Value;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, timeout};
 
-use crate::connection::send_text;
+use crate::connection::{read_until_closed, send_text};
 use crate::harness::TestServer;
 use crate::mock_service::{MockService, create_document};
+
+const HANG_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Has the rows `a` and `b`. A page waits like a write.
 #[derive(Clone)]
@@ -134,4 +139,100 @@ async fn change_by_query_reports_the_deletion_of_its_index_during_a_batch() {
         .send_request("POST /shop/_delete_by_query", body)
         .await;
     response.assert_error(500, "index_not_found_exception");
+}
+
+#[tokio::test]
+async fn request_whose_connection_ended_before_it_was_read_does_not_advance_the_scroll() {
+    let (server, request_line) = open_scroll().await;
+    // The incomplete request holds the only connection permit.
+    let blocking_socket = send_text(&server, "GET /").await;
+    let request = format!("{request_line} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    let mut socket = send_text(&server, &request).await;
+    socket.shutdown().await.unwrap();
+    drop(blocking_socket);
+    read_until_closed(socket).await;
+    let response = server.send_request(&request_line, "").await;
+    assert_eq!(response.expect_json(200)["hits"]["hits"][0]["_id"], "b");
+}
+
+/// Sends the first id of a scroll in process 1.
+const FORWARDED_REQUEST_LINE: &str = "GET /_search/scroll?scroll_id=1:7:1";
+
+/// Returns the reply of process 1 with the page `page_number`.
+fn encode_page_reply(page_number: u64) -> Result<bytes::Bytes> {
+    let body = format!(r#"{{"hits":{{}},"_scroll_id":"1:7:{}"}}"#, page_number + 1);
+    Ok(postcard::to_stdvec(&(200u16, body.as_bytes()))
+        .unwrap()
+        .into())
+}
+
+#[tokio::test]
+async fn first_scroll_id_skips_no_page_after_an_absence_of_its_node() {
+    let server = TestServer::start().await;
+    for (page_number, expected_status) in [(1, 200), (2, 404)] {
+        server.lock_state().call_replies = [encode_page_reply(page_number)].into();
+        let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+        response.expect_json(expected_status);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the scroll is reported as lost")]
+async fn known_issue_first_scroll_id_is_not_forwarded_again_after_a_failed_call() {
+    let server = TestServer::start().await;
+    let error = freshdex_core::Error::unavailable("the node does not answer");
+    server.lock_state().call_replies = [Err(error), encode_page_reply(1)].into();
+    let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+    assert!(server.lock_state().call_replies.len() < 2);
+    assert!(
+        response.status != 404,
+        "known issue: the scroll is reported as lost"
+    );
+}
+
+/// Starts a task that deletes `a`, and `b` 1,000 s later. Returns the task's id.
+async fn start_throttled_deletion(server: &TestServer) -> String {
+    let request_line = "POST /shop/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
+    let response = server
+        .send_request(request_line, r#"{"query":{"match_all":{}}}"#)
+        .await;
+    let task_id = response.expect_json(200)["task"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    server.service.write_finished.notified().await;
+    task_id
+}
+
+#[tokio::test]
+async fn batches_of_a_task_are_abandoned_while_its_node_is_partitioned() {
+    let (server, _) = open_scroll().await;
+    start_throttled_deletion(&server).await;
+    let origin = server.lock_state().write_origins.pop().unwrap();
+    server.lock_state().is_partitioned = true;
+    let wait_for_abandonment = async {
+        while !origin.is_disconnected.load(Relaxed) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(HANG_TIMEOUT, wait_for_abandonment).await.unwrap();
+}
+
+#[tokio::test]
+async fn throttled_task_ends_once_its_node_was_removed() {
+    let (server, _) = open_scroll().await;
+    let task_id = start_throttled_deletion(&server).await;
+    server.lock_state().absence_revision = 2;
+    let request_line = format!("GET /_tasks/{task_id}?wait_for_completion=true");
+    let task = server
+        .send_request(&request_line, "")
+        .await
+        .expect_json(200);
+    assert!(
+        task["error"]
+            .to_string()
+            .contains("removed from the cluster"),
+        "{task}"
+    );
+    assert_eq!(server.lock_state().batches.len(), 1);
 }

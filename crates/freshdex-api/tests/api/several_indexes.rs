@@ -234,6 +234,52 @@ async fn large_bulk_is_parsed_again_only_if_a_change_concerns_it() {
     }
 }
 
+/// Returns whether a large bulk that ends with `source` is parsed again after the addition of an unrelated field.
+async fn is_parsed_again(source: &str) -> bool {
+    let server = start_server().await;
+    let mut has_added_field = false;
+    server.lock_state().call_hook = Some(Box::new(move |state| {
+        if !state.write_attempts.is_empty() && !std::mem::replace(&mut has_added_field, true) {
+            add_field(state, "other");
+        }
+    }));
+    let bulk = format!("{{\"index\":{{}}}}\n{{\"price\":1}}\n{{\"create\":{{}}}}\n{source}\n")
+        + &" ".repeat(1 << 20);
+    server
+        .send_request("POST /live/_bulk", &bulk)
+        .await
+        .expect_json(200);
+    // Each parse generates other keys.
+    let attempts = &server.lock_state().write_attempts;
+    attempts[0] != attempts[1]
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the bulk is parsed again")]
+async fn known_issue_large_bulk_with_a_malformed_line_is_parsed_again_after_any_new_field() {
+    assert!(!is_parsed_again("{}").await);
+    assert!(
+        !is_parsed_again("{").await,
+        "known issue: the bulk is parsed again"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the bulk is parsed again")]
+async fn known_issue_large_bulk_with_many_keys_is_parsed_again_after_any_new_field() {
+    let format_sources = |source_count: usize| {
+        let sources = (0..source_count).map(|row| {
+            Value::from_iter((0..100).map(|key| (format!("k{row}_{key}"), Value::Null))).to_string()
+        });
+        Vec::from_iter(sources).join("\n{\"index\":{}}\n")
+    };
+    assert!(!is_parsed_again(&format_sources(600)).await);
+    assert!(
+        !is_parsed_again(&format_sources(700)).await,
+        "known issue: the bulk is parsed again"
+    );
+}
+
 #[tokio::test]
 async fn only_a_delete_with_an_external_version_creates_a_templated_index() {
     let server = start_server().await;

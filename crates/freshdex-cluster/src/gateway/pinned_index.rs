@@ -199,8 +199,10 @@ impl PinnedIndex for PinnedShards {
             return Ok(());
         }
         let call_node = |node_id| {
-            self.gateway
-                .call_pin_node(node_id, ExportRequest::DelayDrain(self.pin_id))
+            self.gateway.call_pin_node(
+                node_id,
+                ExportRequest::DelayDrain(self.pin_id, self.gateway.endpoint.member.id),
+            )
         };
         let call_nodes = || try_join_all(self.plan.list_node_ids().into_iter().map(call_node));
         self.retry_read(call_nodes).await.map(drop)

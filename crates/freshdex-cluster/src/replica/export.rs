@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ReplicaHost;
 use super::pins::PinId;
-use crate::catalog::ShardKey;
+use crate::catalog::{NodeId, ShardKey};
 use crate::rpc::{Request, RequestKind};
 
 /// A page ends once it has this size. It is small because it shares a connection with query messages.
@@ -38,8 +38,8 @@ pub(crate) enum ExportRequest {
     ReadPage(ExportCursor),
     Renew(PinId),
     Release(PinId),
-    /// From cluster version 3 on.
-    DelayDrain(PinId),
+    /// While that node is a member. From cluster version 3 on.
+    DelayDrain(PinId, NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,7 +96,9 @@ impl Request for ExportRequest {
                     .map(ExportReply::Page)
             }
             Self::Renew(pin_id) => host.renew_pin(pin_id).map(|()| ExportReply::Done),
-            Self::DelayDrain(pin_id) => host.delay_drain(pin_id).map(|()| ExportReply::Done),
+            Self::DelayDrain(pin_id, node_id) => host
+                .delay_drain(pin_id, node_id)
+                .map(|()| ExportReply::Done),
             Self::Release(pin_id) => {
                 host.release_pin(pin_id);
                 Ok(ExportReply::Done)

@@ -38,8 +38,8 @@ pub(crate) struct Pin {
     snapshots: BTreeMap<ShardId, Snapshot>,
     /// Set when the copying begins.
     is_detached: bool,
-    /// Set for a change by query, which cannot start again on another snapshot.
-    delays_drain: bool,
+    /// The node of a change by query, which cannot start again on another snapshot.
+    task_node_id: Option<NodeId>,
     last_use_time: Time,
     _supervisor: TaskHandle,
 }
@@ -83,21 +83,24 @@ impl ReplicaHost {
         self.access_pin(pin_id, |_| Some(()))
     }
 
-    pub(super) fn delay_drain(&self, pin_id: PinId) -> Result<()> {
+    pub(super) fn delay_drain(&self, pin_id: PinId, task_node_id: NodeId) -> Result<()> {
         self.access_pin(pin_id, |pin| {
-            pin.delays_drain = true;
+            pin.task_node_id = Some(task_node_id);
             Some(())
         })
     }
 
-    /// A change by query cannot finish if every node stops.
+    /// A change by query cannot finish if every node stops, and ends when its node leaves the cluster.
     pub(crate) fn is_drain_delayed(&self) -> bool {
         let state = self.endpoint.state.load();
         let is_staying = |node_id: &NodeId| {
             *node_id != self.endpoint.member.id && !state.draining.contains(node_id)
         };
-        state.members.keys().any(is_staying)
-            && self.pins.lock().values().any(|pin| pin.delays_drain)
+        let has_running_task = |pin: &Pin| {
+            pin.task_node_id
+                .is_some_and(|node_id| state.members.contains_key(&node_id))
+        };
+        state.members.keys().any(is_staying) && self.pins.lock().values().any(has_running_task)
     }
 
     pub(super) fn find_pinned_snapshot(
@@ -133,7 +136,7 @@ impl ReplicaHost {
             index_id,
             snapshots,
             is_detached,
-            delays_drain: false,
+            task_node_id: None,
             last_use_time: self.runtime.get_time(),
             _supervisor: self.runtime.spawn(Executor::Transfer, supervisor),
         };

@@ -405,3 +405,26 @@ fn snapshot_is_reported_as_lost_once_its_node_has_stopped() {
         },
     );
 }
+
+#[test]
+fn drain_is_delayed_only_while_the_node_of_a_change_by_query_is_a_member() {
+    let topology = Topology {
+        standby_count: 0,
+        ..TOPOLOGY
+    };
+    run_directed(4, topology, async |fixture| {
+        let (cluster, index) = (&fixture.workload.cluster, fixture.workload.index.clone());
+        let gateway = fixture.choose_other_node();
+        let pin = gateway.call_node(|node| async move {
+            let pinned = node.get_service().pin_index(&index).await?;
+            pinned.delay_drains().await.map(|()| pinned)
+        });
+        let _pinned = pin.await.context("the node is running")??;
+        let mut drain = std::pin::pin!(cluster.drain_node(fixture.owner.process.machine));
+        let result = tokio::time::timeout(20 * SECOND, &mut drain).await;
+        ensure!(result.is_err(), "the drain ignores a running change");
+        cluster.kill_node(gateway.process.machine);
+        let result = tokio::time::timeout(20 * SECOND, drain).await;
+        result.context("the drain waits for the change of a killed node")
+    });
+}

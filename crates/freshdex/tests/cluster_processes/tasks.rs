@@ -196,3 +196,21 @@ async fn task_that_was_reported_as_not_running_does_not_continue() -> Result<()>
     assert!(task["error"].is_object(), "{task}");
     Ok(())
 }
+
+#[tokio::test]
+async fn change_by_query_with_max_docs_selects_the_hits_of_a_search_sorted_by_doc() -> Result<()> {
+    let (_directory, cluster) = start_with_rows(1, &[]).await?;
+    let client = &cluster.get_clients()[0];
+    for (order, expected_ids) in [("desc", ["99", "98", "97"]), ("asc", ["0", "1", "10"])] {
+        let body = json!({"query": {"match_all": {}}, "sort": [{"_doc": order}], "max_docs": 3});
+        client.post_json("/items/_delete_by_query", body).await?;
+        let body = json!({"query": {"ids": {"values": expected_ids}}});
+        assert_eq!(
+            client.post_json("/items/_count", body).await?["count"],
+            0,
+            "{order}"
+        );
+    }
+    assert_eq!(count_rows(client).await?, ROW_COUNT - 6);
+    Ok(())
+}

@@ -1,0 +1,18 @@
+# A first scroll request that was repeated during a pause skipped a page
+
+Found by the requests tester: after a pause of 2.5 s, a client that had timed out and repeated its request on another node got 10 of 15 rows.
+
+**Cause.** The resumed node served the abandoned request, because a disconnect was ignored for 250 ms after a request was read. The
+repetition, which now waits for an absent node, got the next page.
+
+**Fix.** A read with the first id runs only while its connection is open. An abandoned attempt may also have been forwarded already, so a
+request with the first id that has waited for an absent node returns the page that the id names, or 404.
+
+**Tests.** `request_whose_connection_ended_before_it_was_read_does_not_advance_the_scroll` and
+`first_scroll_id_skips_no_page_after_an_absence_of_its_node`.
+
+**Cost.** A client that closes only its sending side looks disconnected, and gets 503 for the first id. A client that never replaces the
+first id loses its scroll if it sends a request during an absence.
+
+**What remains.** A first id that is being forwarded when the pause begins gets 404, because the call may have run:
+`known_issue_first_scroll_id_is_not_forwarded_again_after_a_failed_call`.
