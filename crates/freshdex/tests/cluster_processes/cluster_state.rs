@@ -153,6 +153,15 @@ async fn node_on_a_copy_of_the_prefix_becomes_a_separate_cluster() -> Result<()>
     let mut staging = Cluster::start_without_nodes(options).await?;
     let original = connect_to_store(&production, 0)?;
     let copy = connect_to_store(&staging, 0)?;
+    // The owner deletes this object after the first write, which must not happen during the copy.
+    wait_until(TIMEOUT, async || {
+        for object in list_objects(&original).await? {
+            let path = object.location;
+            ensure!(path.filename() != Some("created"), "{path} still exists");
+        }
+        Ok(())
+    })
+    .await?;
     // The record is read first, so that the listing includes the objects that it names.
     let record_path = Path::from(format!("{STORE_PREFIX}/cluster/state"));
     let record = original.get(&record_path).await?.bytes().await?;
