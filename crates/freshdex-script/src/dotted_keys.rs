@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::heap::{Entries, Origin};
+use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
 use crate::interpreter::Run;
 use crate::value::{ScriptResult, Value, create_argument_error};
 
@@ -86,7 +86,7 @@ impl<'a> Run<'_, 'a> {
         Ok(has_field.then_some((parent, remainder)))
     }
 
-    /// Returns the value of a `key` that `map` has only in its nested form.
+    /// Returns the value of a `key` that `map` has only in its nested form. Below an array, that is a new list of its objects' values.
     pub fn find_dotted_key(
         &mut self,
         map: Value<'a>,
@@ -109,8 +109,33 @@ impl<'a> Run<'_, 'a> {
         };
         match parent {
             Some(parent @ Value::Map(_)) => self.find_entry(parent, Value::String(remainder)),
+            Some(list @ Value::List(_)) => {
+                let mut values = Vec::new();
+                for object in self.list_stored_objects(list)? {
+                    values.extend(self.find_entry(object, Value::String(remainder))?);
+                }
+                Ok((!values.is_empty()).then(|| self.heap.create_list(values, Origin::Script)))
+            }
             _ => Ok(None),
         }
+    }
+
+    /// Returns the mapped objects of `list` and of its nested lists, without those that the script has created.
+    fn list_stored_objects(&self, list: Value<'a>) -> ScriptResult<Vec<Value<'a>>> {
+        let mut objects = Vec::new();
+        let mut values = vec![list];
+        while let Some(value) = values.pop() {
+            match value {
+                Value::List(index) => {
+                    let elements = &self.heap.lists[index].content;
+                    self.heap.count_work(elements.len() * ELEMENT_WORK_BYTES)?;
+                    values.extend(elements.iter().rev());
+                }
+                Value::Map(_) if self.find_object_path(value).is_some() => objects.push(value),
+                _ => {}
+            }
+        }
+        Ok(objects)
     }
 
     /// Is called before the script sets `key` of `map` to `value`, or removes it.
@@ -144,13 +169,19 @@ impl<'a> Run<'_, 'a> {
 
     /// Applies the changes of dotted keys to their nested forms.
     pub fn nest_dotted_keys(&mut self) -> ScriptResult<()> {
-        for (index, key) in std::mem::take(&mut self.dotted_keys.changed_keys) {
+        while let Some((index, key)) = self.dotted_keys.changed_keys.pop_first() {
             let map = index.map_or(Value::Source, Value::Map);
             let value = self.find_literal_key(map, key)?;
             // The row does not have this key, so the effect can remain a patch.
             let has_removed_key = self.has_removed_key;
             self.store_literal_key(map, key, None)?;
             self.has_removed_key = has_removed_key;
+            if self.is_prediction && map == Value::Source {
+                // A prediction ignores the removal of a member, and both spellings together are an invalid document.
+                self.members
+                    .entry(key)
+                    .and_modify(|member| member.value = None);
+            }
             if !self.store_nested_key(map, key, value, false)? && !self.is_prediction {
                 return Err(create_argument_error(format!(
                     "dotted key [{key:.100}] conflicts with a value in its nested form"
@@ -183,6 +214,23 @@ impl<'a> Run<'_, 'a> {
                     return Ok(is_stored);
                 }
                 None
+            }
+            (Some((_, remainder)), Some(list @ Value::List(_)), None) => {
+                for object in self.list_stored_objects(list)? {
+                    let entry_id = create_entry_id(object, remainder);
+                    if is_assigned
+                        || self.dotted_keys.changed_keys.contains(&entry_id)
+                        || self.find_entry(object, Value::String(remainder))?.is_none()
+                    {
+                        continue;
+                    }
+                    // An object that precedes the mapping has the dotted key itself.
+                    if self.split_key(object, remainder)?.is_some() {
+                        self.store_literal_key(object, remainder, None)?;
+                    }
+                    self.store_nested_key(object, remainder, None, false)?;
+                }
+                return Ok(true);
             }
             (Some((_, remainder)), None | Some(Value::Null), Some(value)) => {
                 let entries = Entries::from_iter([(remainder, value)]);

@@ -7,19 +7,23 @@
 //! again, and a [`DryRun`] selects the values to map. The update is then sent in an [`UpdateForm`] that fails, and changes
 //! nothing, if the row has changed so that it would write an unmapped value.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
 use freshdex_core::operation::Condition;
-use freshdex_core::{Result, Schema};
+use freshdex_core::{ErrorKind, Result, Schema};
 
 use super::batch::SourceError;
 use super::dry_run::{DryRun, ItemRequest, Outcome, StoredRows, UpdateParts};
 use super::response::create_item_error;
 use super::update::{UpdateForm, validate_document};
 use super::{Action, InlineScript};
+
+/// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
+const MAX_STORED_PATH_BYTES: usize = 1024;
+const MAX_STORED_PATH_COUNT: usize = 1 << 16;
 
 type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> Result<(), SourceError>;
 
@@ -71,6 +75,10 @@ impl NewFields {
             self.extended_schema.as_deref().unwrap_or(schema),
             UpdateForm::Mapped,
         );
+        if let (Some(request), Action::Update) = (&mut self.row_request, item.action) {
+            // Any script can decide what a later item of its row writes. A false positive only reads more.
+            request.needs_sources = request.needs_sources || item.source.contains("\"script\"");
+        }
         if self.dry_run.is_none() && !is_unmapped(&result) {
             return result.map(|()| UpdateForm::Mapped);
         }
@@ -152,14 +160,32 @@ impl NewFields {
         true
     }
 
-    /// Maps the values of a row that were stored without a mapping. It skips a member that cannot be mapped.
+    /// Maps the values of a row that were stored without a mapping. It skips a value that the mapping refuses, and fails
+    /// at the limit of fields.
     pub(super) fn add_stored_fields(&mut self, schema: &Schema, source_json: &str) -> Result<()> {
-        JsonReader::new(source_json).read_object(|reader, name| {
-            let document = JsonValue::Object(vec![(name, JsonValue::read_value(reader)?)]);
+        let mut add_member = |path: &str, value: JsonValue<'_>| {
+            let document = JsonValue::Object(vec![(path.to_owned().into(), value)]);
             self.extend_schema(schema, |schema, new_fields| {
                 schema.add_fields_of(&document, new_fields)
             })
-            .ok();
+        };
+        JsonReader::new(source_json).read_object(|reader, name| {
+            let member = JsonValue::read_value(reader)?;
+            if add_member(&name, member.clone()).is_ok() {
+                return Ok(());
+            }
+            let mut scalars = BTreeMap::new();
+            collect_scalars(&name, member, &mut scalars);
+            // In descending order, the fields of an object precede a scalar at its path.
+            for (path, values) in scalars.into_iter().rev() {
+                let widest_value = values.iter().max_by_key(|value| rank_type(value)).cloned();
+                if let Err(error) = add_member(&path, JsonValue::Array(values))
+                    .or_else(|_| add_member(&path, widest_value.unwrap_or(JsonValue::Null)))
+                    && error.kind == ErrorKind::MappingConflict
+                {
+                    return Err(error);
+                }
+            }
             Ok(())
         })
     }
@@ -179,6 +205,39 @@ impl NewFields {
             self.documents.push(new_fields);
         }
         Ok(value)
+    }
+}
+
+/// Adds the scalars within `value`, which is at `path`, to `scalars` by their dotted paths.
+fn collect_scalars<'a>(
+    path: &str,
+    value: JsonValue<'a>,
+    scalars: &mut BTreeMap<String, Vec<JsonValue<'a>>>,
+) {
+    match value {
+        _ if path.len() > MAX_STORED_PATH_BYTES || scalars.len() > MAX_STORED_PATH_COUNT => {}
+        JsonValue::Null => {}
+        JsonValue::Object(members) => {
+            for (key, child) in members {
+                collect_scalars(&format!("{path}.{key}"), child, scalars);
+            }
+        }
+        JsonValue::Array(elements) => {
+            for element in elements {
+                collect_scalars(path, element, scalars);
+            }
+        }
+        _ => scalars.entry(path.to_owned()).or_default().push(value),
+    }
+}
+
+/// A field that is mapped for a scalar also indexes the numbers of a lower rank.
+fn rank_type(value: &JsonValue<'_>) -> u8 {
+    match value {
+        JsonValue::String(_) => 3,
+        JsonValue::Number(text) if text.parse::<i64>().is_err() => 2,
+        JsonValue::Number(_) => 1,
+        _ => 0,
     }
 }
 

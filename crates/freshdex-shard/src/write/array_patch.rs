@@ -9,6 +9,7 @@ use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
+use super::dotted_keys::MappedObjects;
 use super::stored_row::StoredRow;
 use super::upgrade::MemberMap;
 use crate::stored::Node;
@@ -38,14 +39,23 @@ pub fn patch_arrays<'a>(
                 .iter()
                 .filter_map(JsonValue::get_scalar_text),
         ),
+        objects: MappedObjects::default(),
+        has_nested_key: false,
         written_bytes: 0,
     };
     for (name, value) in patch {
         if let (&MemberName::Mapped(member_id), Some(&stored)) = (name, members.get(name)) {
             let path = &row.context.definition.schema.members[usize::from(member_id)].name;
+            patcher.objects = MappedObjects::new(&row.context.definition.schema, member_id);
             let mut node = row.parse_value(*value)?;
             patcher.rewrite_patch(&mut node, &row.parse_value(stored)?, path)?;
             *value = node.to_value(row.arena);
+            // The further levels may exceed the nesting limit.
+            if patcher.has_nested_key
+                && matches!(*value, SourceValue::Json(json) if JsonValue::parse_text(json).is_err())
+            {
+                return Ok(false);
+            }
         }
     }
     row.parsed_bytes += patcher.written_bytes;
@@ -55,6 +65,9 @@ pub fn patch_arrays<'a>(
 struct ArrayPatcher<'a, 'paths> {
     arena: &'a Bump,
     implied_paths: Vec<&'paths str>,
+    /// Those of the current member.
+    objects: MappedObjects<'paths>,
+    has_nested_key: bool,
     written_bytes: usize,
 }
 
@@ -114,6 +127,7 @@ impl<'a> ArrayPatcher<'a, '_> {
         let mut node = Node::read_value(reader, SemanticsVersion::V3, self.arena)?;
         let is_object = matches!(node, Node::Object(_));
         if is_object && self.written_bytes <= MAX_WRITTEN_BYTES {
+            self.has_nested_key |= self.objects.prepare_element(path, &mut node, patch);
             let mut patch = patch.clone();
             self.rewrite_patch(&mut patch, &node, path)?;
             node.merge_patch(patch);

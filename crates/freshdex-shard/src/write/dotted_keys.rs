@@ -20,10 +20,10 @@ use crate::stored::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
 
 /// The mapped objects within an object, by key.
 #[derive(Default)]
-struct MappedObjects<'a>(BTreeMap<&'a str, Self>);
+pub struct MappedObjects<'a>(BTreeMap<&'a str, Self>);
 
 impl<'s> MappedObjects<'s> {
-    fn new(schema: &'s Schema, member_id: MemberId) -> Self {
+    pub fn new(schema: &'s Schema, member_id: MemberId) -> Self {
         let mut root = Self::default();
         for input in &schema.members[usize::from(member_id)].inputs {
             let mut objects = &mut root;
@@ -32,6 +32,19 @@ impl<'s> MappedObjects<'s> {
             }
         }
         root
+    }
+
+    /// Nests the dotted keys of an array's `element` at `path`, which starts with the member's name, and removes those
+    /// that `patch` replaces. Returns whether a key has moved.
+    pub fn prepare_element(&self, path: &str, element: &mut Node<'_>, patch: &Node<'_>) -> bool {
+        let objects = (path.split('.').skip(1)).try_fold(self, |objects, key| objects.0.get(key));
+        let (Some(objects), Node::Object(members), Node::Object(patch)) = (objects, element, patch)
+        else {
+            return false;
+        };
+        let has_moved = objects.nest_keys(members);
+        objects.remove_patched_keys(members, patch);
+        has_moved
     }
 
     /// Returns the mapped object that a dotted `key` starts with, and the remainder.

@@ -240,6 +240,10 @@ impl<'a> RowChange<'a> {
         let mut has_changed = !detects_noop(operation);
         let mut patch = row.rename_members(patch)?;
         if self.semantics >= SemanticsVersion::V3 {
+            if operation.implied_objects.is_some() {
+                // An array under an old dotted key must be patched, not removed.
+                row.nest_dotted_keys(&mut members)?;
+            }
             has_changed |= row.remove_patched_keys(&mut members, &patch)?;
         }
         if let Some(implied_objects) = operation.implied_objects

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::document::read_patch;
 use freshdex_core::json::JsonReader;
 use freshdex_core::operation::OperationKind::{Index, Update, Upsert};
@@ -171,6 +172,7 @@ fn apply_patches(shard: &mut TestShard, patches: &[Value]) -> Vec<OperationStatu
         })
         .unwrap();
     }
+    let encoded = BatchHeader::new(&shard.definition).encode_batch(&[&encoded.into()]);
     let timestamp = shard.advance_clock();
     let results = shard.writer.apply_batch(timestamp, &encoded).unwrap();
     results.iter().map(|result| result.status).collect()
@@ -253,4 +255,51 @@ fn dotted_key_that_was_encoded_before_its_mapping_keeps_an_array() {
         &[Write::new(Update, "key", json!({"offers.price": 2}))],
     );
     assert_eq!(list_values(&shard, "offers.price"), [1, 2]);
+}
+
+#[test]
+fn dotted_key_patches_an_array_whose_dotted_keys_precede_the_mapping() {
+    let path = "offers.price.tiers.amount";
+    let versions = create_versions(&[json!({}), json!({path: {"type": "long"}})]);
+    let [tier, patched] = [1, 2].map(|amount| json!({"amount": amount, "id": 7}));
+    for (source, expected_offers) in [
+        (
+            json!({"offers": [{"price.tiers.amount": 1, "id": 7}]}),
+            json!([{"price": {"tiers": {"amount": 2}}, "id": 7}]),
+        ),
+        (
+            json!({"offers": [{"price.tiers.amount": 3, "price": {"tiers": tier}}]}),
+            json!([{"price": {"tiers": patched}}]),
+        ),
+        (
+            json!({"offers": {"price": [{"tiers.amount": 1}]}}),
+            json!({"price": [{"tiers": {"amount": 2}}]}),
+        ),
+        (
+            json!({"offers": [{"price.tiers": [tier]}]}),
+            json!([{"price": {"tiers": [patched]}}]),
+        ),
+        (
+            json!({"offers.price.tiers": [tier]}),
+            json!({"price": {"tiers": [patched]}}),
+        ),
+    ] {
+        let mut shard = TestShard::with_definition(versions[1].clone());
+        apply_with(
+            &mut shard,
+            &versions[0],
+            &[Write::new(Index, "key", source)],
+        );
+        apply_with(
+            &mut shard,
+            &versions[1],
+            &[Write::new(Index, "other", json!({}))],
+        );
+        assert_eq!(apply_patches(&mut shard, &[json!({path: 2})]), [Updated]);
+        assert_eq!(
+            shard.get_source("key"),
+            Some(json!({"offers": expected_offers}))
+        );
+        assert_eq!(list_values(&shard, path), [2]);
+    }
 }

@@ -85,12 +85,8 @@ pub fn verify_rows_with_schemas<'a>(
     snapshot
         .list_attribute_indexes()
         .for_each(|index| verify_attribute_index(index, &expected));
-    let newest_values = rows
-        .values()
-        .map(|row| (row.row_id, extract_values(schema, &row.source)))
-        .collect();
     (0..schema.fields.len() as FieldId)
-        .for_each(|field_id| verify_text_index(snapshot, field_id, &expected, &newest_values));
+        .for_each(|field_id| verify_text_index(snapshot, field_id, &expected));
     verify_vector_index(snapshot, &expected);
 }
 
@@ -186,12 +182,10 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
     }
 }
 
-/// Maintenance may index a text field with the newest schema, which adds the words of `newest_values`.
 fn verify_text_index(
     snapshot: &Snapshot,
     field_id: FieldId,
     expected: &BTreeMap<RowId, ExpectedValues>,
-    newest_values: &BTreeMap<RowId, ExpectedValues>,
 ) {
     let Some(index) = snapshot.get_text_index(field_id) else {
         return;
@@ -210,21 +204,14 @@ fn verify_text_index(
             .create_searcher(|| false)
             .count_documents(word)
             .unwrap();
-        let mut row_ids = BTreeSet::from_iter(hits.iter().map(|hit| hit.entry.row_id));
-        assert_eq!(
-            [document_frequency as usize, hits.len()],
-            [row_ids.len(); 2]
-        );
-        for (row_id, row) in expected {
-            let is_match = row_ids.remove(row_id);
-            assert!(
-                [row, &newest_values[row_id]]
-                    .iter()
-                    .any(|values| values.words.contains(&field_word) == is_match),
-                "row {row_id}, field {field_id}, word {word}: is_match is {is_match}"
-            );
-        }
-        assert!(row_ids.is_empty(), "missing rows {row_ids:?} match {word}");
+        let expected_rows = expected
+            .iter()
+            .filter(|(_, row)| row.words.contains(&field_word))
+            .map(|(row_id, _)| *row_id)
+            .collect_vec();
+        let row_ids = hits.iter().map(|hit| hit.entry.row_id).sorted();
+        assert_eq!(row_ids.collect_vec(), expected_rows, "{field_word:?}");
+        assert_eq!(document_frequency as usize, expected_rows.len());
     }
 }
 

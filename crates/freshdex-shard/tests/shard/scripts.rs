@@ -204,3 +204,25 @@ fn dotted_key_addresses_the_nested_value_of_a_mapped_object() {
         unmapped
     );
 }
+
+#[test]
+fn dotted_key_is_removed_from_each_object_of_an_array() {
+    let source = json!({"details": [{"weight": 1, "color": "red"}, null, [{"weight": 2}]]});
+    let removal = "ctx._source.remove('details.weight')";
+    assert_eq!(apply_script(&source, removal, V2), source);
+    let details = json!([{"color": "red"}, null, [{}]]);
+    for (script, expected) in [
+        (removal, json!({"details": details})),
+        ("ctx._source.remove('details.absent')", source.clone()),
+        (
+            "if (ctx._source.containsKey('details.weight')) ctx._source.extra = ctx._source.remove('details.weight')",
+            json!({"details": details, "extra": [1, 2]}),
+        ),
+        (
+            "ctx._source.remove('details.weight'); ctx._source.details[0].weight = 3; ctx._source.details.add(['weight': 4])",
+            json!({"details": [{"weight": 3, "color": "red"}, null, [{}], {"weight": 4}]}),
+        ),
+    ] {
+        assert_eq!(apply_script(&source, script, V3), expected, "{script}");
+    }
+}

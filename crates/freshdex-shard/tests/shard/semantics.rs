@@ -6,6 +6,8 @@ use freshdex_core::operation::OperationKind::{Create, Delete, Index, Update, Ups
 use freshdex_core::operation::OperationStatus::{self, Overloaded};
 use freshdex_core::operation::SemanticsVersion::{V2, V3};
 use freshdex_core::operation::{Condition, ResultDetail, encode_operation};
+use freshdex_core::value::write_source_json;
+use freshdex_shard::{MaintenanceStep, RowReader};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -267,5 +269,47 @@ fn known_issue_dotted_key_alters_half_of_a_surrogate_pair() {
         status,
         OperationStatus::Noop,
         "known issue: half of a surrogate pair became U+FFFD"
+    );
+}
+
+/// Returns the concatenated JSON of the values of the row `key`.
+fn read_values_json(shard: &TestShard) -> Vec<u8> {
+    let snapshot = shard.get_snapshot();
+    let mut json = Vec::new();
+    RowReader::new(&snapshot, &Default::default())
+        .visit_rows(&[snapshot.find_row("key").unwrap()], |row| {
+            for &(_, value) in row.members {
+                write_source_json(&mut json, value);
+            }
+            Ok(())
+        })
+        .unwrap();
+    json
+}
+
+#[test]
+#[should_panic(expected = "known issue: a fold of version 2 changed the source")]
+fn known_issue_fold_of_version_2_alters_half_of_a_surrogate_pair() {
+    let mut shard = TestShard::new();
+    let schema = &shard.definition.clone().schema;
+    let padding = " ".repeat(3000);
+    upsert_json(
+        &mut shard,
+        schema,
+        &format!(r#"{{"page":{{"cut":"\ud83d","padding":"{padding}"}}}}"#),
+    );
+    shard.apply_writes(&[
+        Write::new(Update, "key", json!({"page": {"views": 1}})).with_semantics(V2)
+    ]);
+    let expected = read_values_json(&shard);
+    let step = MaintenanceStep::FoldDeltas {
+        max_bytes: u32::MAX,
+        max_row_count: 1,
+    };
+    let timestamp = shard.advance_clock();
+    shard.writer.apply_maintenance(timestamp, step).unwrap();
+    assert!(
+        read_values_json(&shard) == expected,
+        "known issue: a fold of version 2 changed the source"
     );
 }

@@ -76,6 +76,11 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             script("$.stock = 1") + &script("if ($.stock < 5) $.price = 0.5"),
             json!([[200, 200], "float"]),
         ),
+        (
+            script("$.stock++")
+                + &update("old", json!({"doc": {"stock": 2}, "upsert": {"price": 0}})),
+            json!([[200, 200], null]),
+        ),
     ];
     for (index, (body, expected)) in cases.into_iter().enumerate() {
         let name = format!("shop-{index}");
@@ -142,6 +147,76 @@ async fn update_by_query_maps_the_values_that_precede_dynamic_true() -> Result<(
 }
 
 #[tokio::test]
+async fn script_adds_a_field_to_a_mapped_object_by_its_dotted_key() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await?;
+    client
+        .post_json("/shop/_doc/1", json!({"stats": {"views": 5}}))
+        .await?;
+    for (field_name, source) in [
+        ("stats.a", "ctx._source['stats.a'] = 1"),
+        (
+            "stats.b.c",
+            "ctx._source[params.field] = 1; ctx._source.stats.views++",
+        ),
+        ("stats.b.d", "ctx._source.putAll(params.doc)"),
+        ("stats.b.e", "ctx._source.stats['b.e'] = 1"),
+    ] {
+        let params = json!({"field": field_name, "doc": {field_name: 1}});
+        let body = json!({"script": {"source": source, "params": params}});
+        client.post_json("/shop/_update/1", body).await?;
+        let query = json!({"query": {"term": {field_name: 1}}});
+        let response = client.post_json("/shop/_count", query).await?;
+        assert_eq!(response["count"], 1, "{source}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn update_by_query_maps_mixed_values_or_reports_the_field_limit() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for (name, limit) in [("shop", 100), ("limited", 2)] {
+        let body = json!({"settings": {"mapping.total_fields.limit": limit}, "mappings": {"dynamic": false}});
+        client
+            .send_request(Method::PUT, &format!("/{name}"), body)
+            .await?;
+        let source =
+            json!({"offers": [{"seller": "bob", "price": 10}, {"price": 9.5}], "codes": [1, "x"]});
+        client.post_json(&format!("/{name}/_doc/1"), source).await?;
+        client
+            .send_request(
+                Method::PUT,
+                &format!("/{name}/_mapping"),
+                json!({"dynamic": true}),
+            )
+            .await?;
+    }
+    client
+        .post_json("/shop/_update_by_query", json!({}))
+        .await?;
+    for query in [
+        json!({"match": {"offers.seller": "bob"}}),
+        json!({"range": {"offers.price": {"gt": 9.25, "lt": 9.75}}}),
+        json!({"match": {"codes": "x"}}),
+    ] {
+        let response = client
+            .post_json("/shop/_count", json!({"query": query}))
+            .await?;
+        assert_eq!(response["count"], 1, "{query}");
+    }
+    let result = client
+        .post_json("/limited/_update_by_query", json!({}))
+        .await;
+    let message = format!("{:?}", result.unwrap_err());
+    assert!(message.contains("total"), "{message}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn template_with_a_number_beyond_f64_can_be_listed() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
@@ -185,5 +260,44 @@ async fn known_issue_conflict_within_a_bulk_maps_fields() {
     assert!(
         field_type.is_null(),
         "known issue: an update that an earlier item makes conflict maps its fields"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a script cannot add a field within an array")]
+async fn known_issue_script_cannot_add_a_field_within_an_array() {
+    let (_directory, options) = create_options(1, &[]).unwrap();
+    let cluster = Cluster::start(options).await.unwrap();
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await.unwrap();
+    let source = json!({"offers": [{"price": 1}]});
+    client.post_json("/shop/_doc/1", source).await.unwrap();
+    let body = json!({"script": "ctx._source.offers[0].seller = 'bob'"});
+    let result = client.post_json("/shop/_update/1", body).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a script cannot add a field within an array"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unused upsert conflicts with the field of a later item")]
+async fn known_issue_unused_upsert_conflicts_with_a_later_item() {
+    let (_directory, options) = create_options(1, &[]).unwrap();
+    let cluster = Cluster::start(options).await.unwrap();
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await.unwrap();
+    client.post_json("/shop/_doc/1", json!({})).await.unwrap();
+    let lines = [
+        json!({"update": {"_id": 1}}),
+        json!({"doc": {"stock": 1}, "upsert": {"size": {"width": 1}}}),
+        json!({"index": {"_id": 2}}),
+        json!({"size": 1}),
+    ];
+    let body = lines.map(|line| format!("{line}\n")).concat();
+    let response = client.post_json("/shop/_bulk", body).await.unwrap();
+    assert_eq!(
+        response["items"][0]["update"]["status"], 200,
+        "known issue: an unused upsert conflicts with the field of a later item"
     );
 }
