@@ -225,3 +225,31 @@ fn known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover() {
         Ok(())
     });
 }
+
+/// The store and all links are healthy. The read reaches the replaced node before it resumes.
+#[test]
+#[should_panic(expected = "known issue: a sole voter answers a stale read")]
+fn known_issue_sole_voter_with_a_stopped_clock_answers_after_a_takeover() {
+    run_directed(1, create_replicated_topology(1), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let replaced = fixture.find_coordinator();
+        replaced.process.pause_with_stopped_clock(12 * SECOND);
+        let resumption = sleep(12 * SECOND - MILLISECOND);
+        cluster.start_node(1);
+        sleep(7 * SECOND).await;
+        let successor = cluster.find_node(1).context("the node is running")?;
+        let write = timeout(4 * SECOND, fixture.workload.send_write(&successor));
+        ensure!(
+            write.await == Ok(true),
+            "incomplete schedule: no write during the pause"
+        );
+        resumption.await;
+        // A fresh answer needs at least one store request, which takes longer than this timeout.
+        let read = timeout(5 * MILLISECOND, fixture.workload.send_read(&replaced));
+        ensure!(
+            read.await != Ok(true),
+            "known issue: a sole voter answers a stale read"
+        );
+        Ok(())
+    });
+}

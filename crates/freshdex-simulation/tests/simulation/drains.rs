@@ -241,3 +241,38 @@ fn drain_during_another_fault_finishes_and_requests_succeed() {
         );
     }
 }
+
+/// Isolates a minority with the coordinator between the exit and the restart of a node of the majority.
+fn check_partition_during_restart(node_count: usize) {
+    run_directed(1, create_topology(node_count), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = fixture.find_coordinator();
+        let mut majority = fixture.list_machines_except(&coordinator);
+        let mut minority = majority.split_off(node_count / 2 + 1);
+        minority.push(coordinator.process.machine);
+        fixture.stop_node(majority[0], 5 * SECOND).await?;
+        cluster
+            .network
+            .add_partition(&minority, &majority, LOSS, 15 * SECOND);
+        cluster.start_node(majority[0]);
+        sleep(10 * SECOND).await;
+        ensure!(
+            !coordinator.is_coordinator(),
+            "known issue: the minority keeps the lease"
+        );
+        sleep(5 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the minority keeps the lease")]
+fn known_issue_one_of_three_nodes_keeps_the_lease_during_a_restart() {
+    check_partition_during_restart(3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the minority keeps the lease")]
+fn known_issue_two_of_five_nodes_keep_the_lease_during_a_restart() {
+    check_partition_during_restart(5);
+}
