@@ -29,7 +29,7 @@ def list_unresolved_name_requests() -> Iterator[Request]:
         yield create_index(name, {}, aliases={"both-colors": {}})
     yield index_rows("both-colors", [{}])
     for endpoint in ["_delete_by_query", "_update_by_query"]:
-        for flag in ["true", "false"]:
+        for flag in ["true", "false", "true&allow_no_indices=false"]:
             yield Request("POST", f"/absent/{endpoint}?ignore_unavailable={flag}", {"query": {"match_all": {}}})
 
 

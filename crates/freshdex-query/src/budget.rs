@@ -27,6 +27,8 @@ pub struct Budget<'a> {
     reservation_limit_nanos: u64,
     /// See [`Self::with_memory_limit`].
     reserve_memory: &'a dyn Fn(u64) -> Result<()>,
+    /// See [`Self::with_stable_frequencies`].
+    pub(crate) allows_stable_frequencies: bool,
     memory_bytes: Cell<usize>,
     reserved_bytes: Cell<usize>,
 }
@@ -42,6 +44,7 @@ impl<'a> Budget<'a> {
             suppresses_failures: Cell::new(false),
             reservation_limit_nanos: u64::MAX,
             reserve_memory: &|_| Ok(()),
+            allows_stable_frequencies: true,
             memory_bytes: Cell::new(0),
             reserved_bytes: Cell::new(MEMORY_STEP_BYTES),
         }
@@ -59,6 +62,14 @@ impl<'a> Budget<'a> {
     pub fn with_memory_limit(self, reserve_memory: &'a dyn Fn(u64) -> Result<()>) -> Self {
         Self {
             reserve_memory,
+            ..self
+        }
+    }
+
+    /// Sets whether a search with a score cursor counts document frequencies exactly. All replicas of a shard must agree.
+    pub fn with_stable_frequencies(self, allows_stable_frequencies: bool) -> Self {
+        Self {
+            allows_stable_frequencies,
             ..self
         }
     }

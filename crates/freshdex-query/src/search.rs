@@ -56,7 +56,7 @@ pub fn search_shard_with_limit(
         snapshot,
         budget,
         plan_hint,
-        has_score_cursor: has_score_cursor(request),
+        has_score_cursor: budget.allows_stable_frequencies && has_score_cursor(request),
     };
     let result = run_plans(context, shard_id, request, hit_limit);
     // The indexes report any failure of the budget as an exceeded deadline.

@@ -27,7 +27,7 @@ pub fn collect_text_statistics(
         };
         let searcher = index
             .create_searcher(|| budget.check_deadline().is_err())
-            .with_stable_frequencies(has_score_cursor(request));
+            .with_stable_frequencies(budget.allows_stable_frequencies && has_score_cursor(request));
         let count_token = |token: &str| Ok((token.to_owned(), searcher.count_documents(token)?));
         let field = TokenStatistics {
             document_count: searcher.get_statistics().document_count,

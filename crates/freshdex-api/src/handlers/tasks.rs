@@ -42,7 +42,8 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     let index = match request.find_cached_index().await {
         Err(error)
             if error.status == StatusCode::NOT_FOUND
-                && request.parameters.get_flag("ignore_unavailable")? =>
+                && request.parameters.get_flag("ignore_unavailable")?
+                && request.parameters.find_flag("allow_no_indices")? != Some(false) =>
         {
             return create_empty_response(is_delete, waits_for_completion);
         }

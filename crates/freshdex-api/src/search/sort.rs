@@ -215,10 +215,19 @@ fn parse_sort_value(
             _ => OperandParser::new(field, clock).parse_date(value, Rounding::Down)?,
         }),
         FieldKind::Boolean if let Some(integer) = integer => Scalar::Integer(integer),
-        FieldKind::ScaledFloat { scaling_factor } => Scalar::Integer(scale_saturating(
-            value.expect_float("search_after")?,
-            scaling_factor,
-        )),
+        FieldKind::ScaledFloat { scaling_factor } => {
+            let number = JsonValue::String(text.trim().into()).expect_float("search_after")?;
+            let scaled = scale_saturating(number, scaling_factor);
+            // Above 2^51, scaling a hit's sort value can give a neighbor of the integer that it was printed from.
+            let mut candidates = [0, -1, 1]
+                .into_iter()
+                .map(|offset| scaled.saturating_add(offset));
+            Scalar::Integer(
+                candidates
+                    .find(|&integer| integer as f64 / scaling_factor == number)
+                    .unwrap_or(scaled),
+            )
+        }
         _ => match coerce_text(field, text.into())? {
             Some(FieldValue::Integer(integer)) => Scalar::Integer(integer),
             Some(FieldValue::Float(float)) => Scalar::Float(float),

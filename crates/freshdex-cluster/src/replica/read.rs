@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId};
@@ -237,7 +238,11 @@ impl PinnedRead {
         let is_exceeded = &|| is_abandoned() || timer.has_used(time_slice);
         let is_last_attempt = time_slice == self.host.config.query_timeout;
         let reserve_memory = |size_bytes| self.memory.lock().reserve_bytes(size_bytes);
-        let budget = Budget::new(is_exceeded).with_memory_limit(&reserve_memory);
+        // The previous release samples document frequencies, and pages of one query can go to replicas of both.
+        let cluster_version = self.host.endpoint.state.load().get_cluster_version();
+        let budget = Budget::new(is_exceeded)
+            .with_memory_limit(&reserve_memory)
+            .with_stable_frequencies(cluster_version >= ClusterVersion::V3);
         let budget = if is_last_attempt {
             budget
         } else {

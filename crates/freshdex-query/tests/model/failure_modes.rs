@@ -2,9 +2,9 @@
 
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
-use freshdex_core::search::SearchRequest;
+use freshdex_core::search::{SearchRequest, SortTarget};
 use freshdex_core::value::Scalar;
-use freshdex_query::PlanHint;
+use freshdex_query::{Budget, PlanHint, collect_text_statistics};
 use serde_json::{Value, json};
 
 use crate::check::{check_search, check_shards, run_search};
@@ -434,4 +434,37 @@ fn patches_of_hot_keys_keep_other_fields_through_flush_merge_and_takeover() {
         background_steps[round as usize % background_steps.len()](&mut harness);
         harness.check_replica(Role::Owner);
     }
+}
+
+#[test]
+fn score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete() {
+    let mut harness = Harness::new(0, 0);
+    let build_row = |index| build_write(OperationKind::Index, index, json!({"title": "kettle"}));
+    harness.apply_writes(&(0..20_000).map(build_row).collect::<Vec<_>>());
+    harness.apply_writes(
+        &(20_000..25_000)
+            .map(|index| build_write(OperationKind::Index, index, json!({"title": "desk"})))
+            .collect::<Vec<_>>(),
+    );
+    harness.flush_memtables();
+    harness.apply_writes(
+        &(0..20_000)
+            .filter(|index| index * index % 11 < 4)
+            .map(build_delete)
+            .collect::<Vec<_>>(),
+    );
+    let snapshot = harness.get_view(Role::Owner).snapshot;
+    let mut request = build_request(build_match("kettle"), 1);
+    let collect_statistics = |request: &SearchRequest, is_stable: bool| {
+        let budget = Budget::new(&|| false).with_stable_frequencies(is_stable);
+        format!(
+            "{:?}",
+            collect_text_statistics(&snapshot, request, &budget).unwrap()
+        )
+    };
+    let sampled = collect_statistics(&request, true);
+    request.sort = vec![build_sort_key("price", true); 2];
+    request.sort[0].target = SortTarget::Score;
+    assert_ne!(collect_statistics(&request, true), sampled);
+    assert_eq!(collect_statistics(&request, false), sampled);
 }

@@ -255,11 +255,20 @@ async fn scroll_returns_every_row_whose_score_overflows() -> Result<()> {
 
 #[tokio::test]
 async fn pages_by_a_large_scaled_sum_have_each_row_once() -> Result<()> {
-    let shop = Shop::create_index().await?;
-    let create_row = |key: usize| {
+    check_pages_by_price(|key| {
         let price = [2e13, 4e13, 9e13, -9e13, 9e16, -9e16][key % 6];
         json!({"price": [price, price, key as f64 / 100.0]})
-    };
+    })
+    .await
+}
+
+#[tokio::test]
+async fn pages_by_a_large_scaled_value_have_each_row_once() -> Result<()> {
+    check_pages_by_price(|key| json!({"price": 3.6e13 + (key / 2) as f64 / 128.0})).await
+}
+
+async fn check_pages_by_price(create_row: fn(usize) -> Value) -> Result<()> {
+    let shop = Shop::create_index().await?;
     shop.write_rows(0..60, create_row).await?;
     for order in ["asc", "desc"] {
         let mut body =
