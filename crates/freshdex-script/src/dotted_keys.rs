@@ -21,6 +21,8 @@ pub(crate) struct DottedKeys<'a> {
     original_values: BTreeMap<EntryId<'a>, Option<Value<'a>>>,
     /// The dotted keys that the script has set or removed.
     changed_keys: BTreeSet<EntryId<'a>>,
+    /// Each key that was read below an array, with the list that it gave and that list's initial elements.
+    collected_lists: Vec<(&'a str, Value<'a>, Vec<Value<'a>>)>,
 }
 
 fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {
@@ -111,10 +113,22 @@ impl<'a> Run<'_, 'a> {
             Some(parent @ Value::Map(_)) => self.find_entry(parent, Value::String(remainder)),
             Some(list @ Value::List(_)) => {
                 let mut values = Vec::new();
+                let mut has_key = false;
                 for object in self.list_stored_objects(list)? {
-                    values.extend(self.find_entry(object, Value::String(remainder))?);
+                    let value = self.find_entry(object, Value::String(remainder))?;
+                    has_key |= value.is_some();
+                    match value {
+                        Some(Value::List(index)) => values.extend(&self.heap.lists[index].content),
+                        value => values.extend(value),
+                    }
                 }
-                Ok((!values.is_empty()).then(|| self.heap.create_list(values, Origin::Script)))
+                self.heap
+                    .count_work(2 * values.len() * ELEMENT_WORK_BYTES)?;
+                Ok(has_key.then(|| {
+                    let list = self.heap.create_list(values.clone(), Origin::Script);
+                    self.dotted_keys.collected_lists.push((key, list, values));
+                    list
+                }))
             }
             _ => Ok(None),
         }
@@ -169,6 +183,13 @@ impl<'a> Run<'_, 'a> {
 
     /// Applies the changes of dotted keys to their nested forms.
     pub fn nest_dotted_keys(&mut self) -> ScriptResult<()> {
+        for (key, list, elements) in &self.dotted_keys.collected_lists {
+            if matches!(list, Value::List(index) if self.heap.lists[*index].content != *elements) {
+                return Err(create_argument_error(format!(
+                    "dotted key [{key:.100}] is below an array, so its list cannot be changed; change each object instead"
+                )));
+            }
+        }
         while let Some((index, key)) = self.dotted_keys.changed_keys.pop_first() {
             let map = index.map_or(Value::Source, Value::Map);
             let value = self.find_literal_key(map, key)?;

@@ -179,8 +179,15 @@ impl NewFields {
             // In descending order, the fields of an object precede a scalar at its path.
             for (path, values) in scalars.into_iter().rev() {
                 let widest_value = values.iter().max_by_key(|value| rank_type(value)).cloned();
-                if let Err(error) = add_member(&path, JsonValue::Array(values))
-                    .or_else(|_| add_member(&path, widest_value.unwrap_or(JsonValue::Null)))
+                let mut strings = values.clone();
+                strings.retain(|value| matches!(value, JsonValue::String(_)));
+                if let Err(error) =
+                    add_member(&path, JsonValue::Array(values)).or_else(|_| match widest_value {
+                        // Strings of different detected types, such as a date and a word, are text.
+                        Some(JsonValue::String(_)) => add_member(&path, JsonValue::Array(strings))
+                            .or_else(|_| add_member(&path, JsonValue::String("text".into()))),
+                        value => add_member(&path, value.unwrap_or(JsonValue::Null)),
+                    })
                     && error.kind == ErrorKind::MappingConflict
                 {
                     return Err(error);

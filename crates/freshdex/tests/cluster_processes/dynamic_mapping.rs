@@ -301,3 +301,53 @@ async fn known_issue_unused_upsert_conflicts_with_a_later_item() {
         "known issue: an unused upsert conflicts with the field of a later item"
     );
 }
+
+#[tokio::test]
+async fn stored_text_beside_a_date_is_mapped_as_text() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client
+        .send_request(
+            Method::PUT,
+            "/shop",
+            json!({"mappings": {"dynamic": false}}),
+        )
+        .await?;
+    client
+        .post_json("/shop/_doc/1", json!({"labels": ["red", "2026-01-02"]}))
+        .await?;
+    client
+        .post_json("/shop/_mapping", json!({"dynamic": true}))
+        .await?;
+    client.post_json("/shop/_update_by_query", "").await?;
+    let body = json!({"query": {"match": {"labels": "red"}}});
+    assert_eq!(client.post_json("/shop/_count", body).await?["count"], 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_cannot_change_the_collected_values_of_an_array() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", json!({})).await?;
+    client
+        .post_json("/shop/_doc/1", json!({"offers": [{"tags": ["new"]}]}))
+        .await?;
+    let create_body =
+        |text: &str| json!({"script": text.replace('$', "ctx._source['offers.tags']")});
+    for text in ["$.add('sale')", "$[0] = 'sale'", "$.clear()"] {
+        let error = client
+            .post_json("/shop/_update/1", create_body(text))
+            .await
+            .unwrap_err();
+        assert!(format!("{error:#}").contains("below an array"), "{error:#}");
+    }
+    let body = create_body("if ($.contains('new')) ctx.op = 'noop'");
+    assert_eq!(
+        client.post_json("/shop/_update/1", body).await?["result"],
+        "noop"
+    );
+    Ok(())
+}

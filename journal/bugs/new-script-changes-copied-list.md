@@ -1,0 +1,9 @@
+# A script's change of a list below an array was discarded
+
+**Found by** the updates tester. `ctx._source['offers.tags'].add('sale')` got 200 and changed nothing.
+
+**Cause.** The fix of `remove` within arrays made such a key read a copy of the objects' values.
+
+**Fix.** A script that changes the copy fails, and the copy is flattened. There is no single object that an added element would belong to. Not addressed: `remove` of such a key does nothing after the script has assigned the array.
+
+**Test.** `script_cannot_change_the_collected_values_of_an_array`.
