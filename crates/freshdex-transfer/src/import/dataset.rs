@@ -18,13 +18,14 @@ const TABLE_LOG_NAMES: [&str; 2] = ["_delta_log", ".hoodie"];
 /// Opens `paths` in order, and the files of a directory in the order of their names.
 pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
+    let mut dataset_paths = Vec::new();
     for path in paths {
-        let first_index = files.len();
         for file_path in list_data_files(path)? {
             files.push(InputFile::open(&file_path)?);
+            dataset_paths.push(get_dataset_path(path));
         }
-        invalidate_copied_ranges(&mut files[first_index..]);
     }
+    invalidate_copied_ranges(&mut files, &dataset_paths);
     let partitions = files
         .iter()
         .map(|file| parse_partition(file).with_context(|| file.path.display().to_string()))
@@ -47,12 +48,30 @@ pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
     Ok(files)
 }
 
+/// Returns the directory above the partition that `path` is in, or else `path`.
+fn get_dataset_path(path: &Path) -> &Path {
+    let is_partition = |path: &&Path| {
+        path.file_name()
+            .is_some_and(|name| name.as_encoded_bytes().contains(&b'='))
+    };
+    path.ancestors()
+        .filter(is_partition)
+        .last()
+        .and_then(Path::parent)
+        .unwrap_or(path)
+}
+
 /// Files of one data set that have the same range index have each received a copy of the first frame's.
-fn invalidate_copied_ranges(files: &mut [InputFile]) {
+fn invalidate_copied_ranges(files: &mut [InputFile], dataset_paths: &[&Path]) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for parquet in files.iter_mut().filter_map(InputFile::get_parquet_mut) {
-        if let Some(range) = parquet.range_index.clone() {
-            groups.entry(range).or_default().push(parquet);
+    for (file, dataset_path) in files.iter_mut().zip(dataset_paths) {
+        if let Some(parquet) = file.get_parquet_mut()
+            && let Some(range) = parquet.range_index.clone()
+        {
+            groups
+                .entry((dataset_path, range))
+                .or_default()
+                .push(parquet);
         }
     }
     for parquet in groups

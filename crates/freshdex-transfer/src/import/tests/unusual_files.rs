@@ -89,6 +89,17 @@ fn range_index_of_another_length_gives_no_ids() {
         assert_eq!(has_ids, name != "c");
     }
 
+    let partitions = ["day=0/a", "day=1/a"].map(|name| directory.path().join(name));
+    for path in &partitions {
+        std::fs::create_dir(path.parent().unwrap()).unwrap();
+        std::fs::write(path, write_range(1, 4, 1)).unwrap();
+    }
+    let versions = ["a", "c"].map(|name| directory.path().join(name));
+    for (paths, has_ids) in [(partitions, false), (versions, true)] {
+        let file = open_files(&paths).unwrap().remove(0);
+        assert_eq!(Source::new(file, None, false).is_ok(), has_ids);
+    }
+
     let mut temporary_file = NamedTempFile::new().unwrap();
     temporary_file.write_all(&write_range(1, 7, 1)).unwrap();
     let file = InputFile::open(temporary_file.path()).unwrap();
