@@ -4,6 +4,8 @@ One entry per design decision: the problem, the options with their measurements,
 records its own time, so its figures can be older than those in [docs](../docs). Start with
 [ARCHITECTURE.md](../ARCHITECTURE.md) for the design as it is now.
 
+[bugs](bugs/README.md) has one entry per bug, and what the fixes cost together.
+
 ## Cluster
 
 | Entry | Decision |

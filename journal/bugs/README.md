@@ -1,0 +1,195 @@
+# Bugs
+
+One entry per bug: who found it, how it showed, its cause, the fix and its test.
+
+Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.4 ms of search p99, by the medians of
+[three alternating runs](../../docs/performance.md#current-release). The single fixes were not separated in those runs.
+
+## Lost or altered data
+
+- [A replacement of a large row kept the text index entries of its last patch](loss-01-replacement-keeps-patched-text.md)
+- [A redirected PUT counted as stored](loss-02-redirected-put.md)
+- [A fold removed a keyword from the source after `ignore_above` was raised](loss-03-fold-drops-keyword.md)
+- [A dotted key from before its mapping replaced a newer value, or kept matching](loss-04-old-dotted-keys.md)
+- [A script that assigned `ctx._source` erased the row's values](loss-05-source-assignment.md)
+- [A committed write was repeated or refused once its index was deleted](loss-06-write-repeated-after-deletion.md)
+- [A bulk refused an item and applied a later one of the same key](loss-07-refusal-reorders-key.md)
+- [An alias swap committed a bulk's items for one index as two batches](loss-08-bulk-torn-by-alias-swap.md)
+- [A bulk got 400 after its items for another index had committed](loss-09-bulk-400-after-commit.md)
+- [A change by query ignored `sort: _score`, and deleted other rows](loss-10-by-query-score-sort.md)
+- [A node on a cloned cache disk became a second coordinator](loss-11-cloned-cache.md)
+- [A stopped or jumping clock caused stale reads on any node](loss-12-stopped-clock.md)
+- [`_mget` saw half a batch through an alias and its index's name](loss-13-mget-two-names.md)
+- [A script could write a dotted key, but not read or remove it](loss-14-script-dotted-key.md)
+- [A script's `? :` did not promote its branches](loss-15-conditional-promotion.md)
+- [Queries read altered cache bytes, and changes by query and exports made them permanent](loss-16-altered-cache.md)
+- [WAL segments that were put back in ascending order were lost](loss-17-restore-order.md)
+- [The owner of an idle shard neither repaired nor reported a lost table file](loss-18-idle-shard-lost-file.md)
+
+## Wrong answers
+
+- [A repeated change of a mapping returned before every node used it](answer-01-repeated-mapping.md)
+- [A value that was never written decided a new field's type](answer-02-unwritten-value-maps-field.md)
+- [A task continued after it was reported as not running](answer-03-task-404-while-running.md)
+- [A stopping node dropped a running change by query](answer-04-by-query-unanswered-on-drain.md)
+- [A drain of another node ended a change by query with 404](answer-05-by-query-404-after-changes.md)
+- [`time_zone: "GMT+8"` was read as UTC-8](answer-06-time-zone-sign.md)
+- [An empty operand matched `false`, and an empty field name matched nothing](answer-07-empty-operand.md)
+- [A delete with an external version did not create its templated index](answer-08-versioned-delete-creates-no-index.md)
+- [An exclusion in a list of indexes was ignored](answer-09-index-exclusion.md)
+- [`_update_by_query` did not map values that preceded `dynamic: true`](answer-10-dynamic-true-skips-old-values.md)
+- [`docvalue_fields` ignored `_id`](answer-11-docvalue-metadata.md)
+- [A deleted row made `field_value_factor` fail a valid search](answer-12-deleted-row-fails-search.md)
+- [A `scaled_float` histogram disagreed with the range queries of its edges](answer-13-scaled-histogram-edges.md)
+- [`date_histogram` misread `missing` and `extended_bounds`](answer-14-date-histogram-dates.md)
+- [`"42 "` was mapped as a date, and a date template with a `format` refused dates](answer-15-date-detection.md)
+- [Eight unlisted differences from OpenSearch in searches](answer-16-small-differences.md)
+- [Pages of one `knn` query repeated and skipped rows](answer-17-knn-pages.md)
+- [A repeated first scroll request skips the last page](answer-18-scroll-retry-skips-last-page.md)
+- [A draining node reset a pipelining client within a response](answer-19-pipelined-response-reset.md)
+- [An overflowing score made a scroll's second page a 500](answer-20-overflowing-score.md)
+
+## Tools
+
+- [A partitioned pandas data set got wrong ids](tool-01-pandas-range-index.md)
+- [Backups failed the limits on new mappings](tool-02-existing-definitions.md)
+- [The restore of a grown mapping could not be resumed](tool-03-resumed-restore.md)
+- [A backup with a flipped bit restored wrong rows](tool-04-export-checksum.md)
+- [A restore took a template's alias, fields and settings](tool-05-restore-applies-template.md)
+- [No export with `gc_deletes` of 50 days or more](tool-06-long-durations.md)
+- [A restore altered rows that precede a mapping change](tool-07-restore-alters-rows.md)
+- [`_version` passed 2^63-1 after a plain write](tool-07-version-overflow.md)
+- [A backup of a 0.1.0 cluster restored with unsearchable dates](tool-08-export-of-older-cluster.md)
+- [A store that 0.1.0 opens stayed red after the upgrade](tool-09-upgrade-unclaimed-shard.md)
+- [After a full stop, the cluster version rose without the last old node](tool-10-version-rises-early.md)
+- [`inspect` reported lost objects in an intact store](tool-11-inspect-false-alarm.md)
+- [pgsync with the documented settings exited at a delete](tool-12-pgsync-settings.md)
+- [The health of an alias was red](tool-13-health-of-alias.md)
+- [Health was red during a planned change of owner](tool-14-health-red-during-join.md)
+- [The status page called idle nodes unable to reach the store](tool-15-idle-status-page.md)
+- [An index with default settings turned green when it lost its last standby](tool-16-green-without-standby.md)
+- [A long `--flush-interval` extended the deadline for deleted data](tool-17-purge-waits-for-flush.md)
+- [Import refused ordinary files, or stopped despite `--max-errors`](tool-18-import-of-ordinary-files.md)
+- [The status page showed failed writes, unknown sizes and cut names as facts](tool-19-status-page-figures.md)
+
+## Outages
+
+- [A drained coordinator won every election against unhealthy nodes](outage-01-drained-coordinator-livelock.md)
+- [An isolated node succeeded a draining coordinator and evicted the majority](outage-02-isolated-node-after-drain.md)
+- [After the loss of a node, new snapshots lacked shards](outage-03-pin-overwritten.md)
+- [Two clean stops during a replay quarantined a healthy index](outage-04-quarantine-by-sigterm.md)
+- [A takeover by a node that cannot read the store never ended](outage-05-takeover-without-reads.md)
+- [A shard stayed red on the one node without cache space](outage-06-owner-without-space.md)
+- [A new shard's first owner was never replaced](outage-07-failed-first-owner.md)
+- [A path that dropped full-size packets stopped all writes](outage-08-large-packet-loss.md)
+- [A store with random delays made all nodes unready](outage-09-slow-store-unready-nodes.md)
+- [The loss of one of several store endpoints stopped all searches](outage-10-one-endpoint-outage.md)
+- [A stalled reader of the log stopped the node](outage-11-blocked-log-pipe.md)
+- [Changes of mappings and aliases wait while a split loads (open)](outage-12-split-blocks-catalog-changes.md)
+- [A field that is added during a split makes writes wait for a reload of the children](outage-13-field-added-during-split.md)
+- [A split of an index with 490 string fields stops writes for 10 s](outage-14-wide-mapping-split.md)
+- [A large bulk never committed while another client added fields](outage-15-bulk-starved-by-new-fields.md)
+- [A node did not recover from an emptied cache directory](outage-16-emptied-cache-directory.md)
+- [A node that started while the store throttled exited with a wrong diagnosis](outage-17-throttled-start.md)
+- [With merges paused, a forced purge of a split index does not return](outage-18-purge-after-split.md)
+- [Shards lacked a standby for up to 96 s after repeated faults](outage-19-relapse-recovery.md)
+- [Aborted batches were logged again every 10 ms](outage-20-retry-without-backoff.md)
+- [Runs at the peak exceeded the availability bounds (partly fixed)](outage-21-bounds-under-load.md)
+
+## Limits
+
+- [A `_source` filter hung apply, and blocked or killed a node in a get](limit-01-source-filter-cost.md)
+- [A wide mapping exhausts every node's memory at every start](limit-02-wide-mapping-memory.md)
+- [A flush exhausts the memory at every start](limit-03-flush-memory.md)
+- [An index that does not fit in memory takes down a node's other indexes at every start](limit-03-memory-quarantine.md)
+- [Alternating patches and scripts of a large row blocked apply for minutes](limit-04-alternating-patches-and-scripts.md)
+- [One document with many `copy_to` targets crashed every replica](limit-05-copy-to-amplification.md)
+- [One search killed a node, because its response was built outside every budget](limit-06-response-memory.md)
+- [The intermediate state of one search killed a node](limit-07-search-state.md)
+- [The JSON trees of `pretty`, `filter_path` and request bodies killed a node](limit-08-json-trees.md)
+- [Open scrolls, their pages and other unsent responses were outside the budgets](limit-09-scrolls-and-unsent-responses.md)
+- [Adding thousands of fields causes elections (open)](limit-10-mapping-change-stalls-coordinator.md)
+- [Highlighting ignored `timeout`, and blocked other clients](limit-11-highlight-deadline.md)
+- [A `write` key bypassed the mapping with the parameters of a restore](limit-12-restore-parameters.md)
+- [Waits kept their connection slots after the client had gone](limit-13-abandoned-waits.md)
+
+## Loosened tests
+
+- [A simulation had its memtable limit tripled](test-02-standby-without-downloads.md)
+- [The directed simulations ran without packs](test-03-directed-simulations-without-packs.md)
+- [The simulation retried `IndexNotFound` without a limit, and accepted leaked quantizers](test-04-weakened-simulation-checks.md)
+- [The range aggregation's edge cases skipped `integer`](test-05-integer-range-edges.md)
+- [A contained panic failed no simulation](test-06-contained-panics.md)
+
+## Later finds
+
+- [A write that its client had abandoned replaced that client's later writes](new-abandoned-write.md)
+- [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
+- [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
+- [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
+- [An update by query mapped text as a date](new-by-query-date-decides.md)
+- [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
+- [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
+- [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
+- [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
+- [`freshdex dev` sometimes failed with "Address already in use"](new-dev-port-race.md)
+- [A seal of release 0.1.0 falsely proved a loss](new-distant-version-1-seal.md)
+- [Documents at the limits of size and depth failed](new-documents-at-their-limits.md)
+- [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
+- [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
+- [A drain to a standby that cannot read the store stops writes (open)](new-drain-to-blocked-standby.md)
+- [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
+- [A drain waited for the change by query of a killed node](new-drain-waits-for-killed-task.md)
+- [`replication.type` was refused, and `filter_path` ignored an escaped dot](new-dump-setting-and-escaped-dot.md)
+- [A store that briefly hid its objects left shards red until an operator acted](new-empty-listing-needs-operator.md)
+- [A slow owner keeps a shard whose standby is excluded (open)](new-excluded-standby-keeps-slow-owner.md)
+- [An export widened the mode of the file that it replaced](new-export-output-file.md)
+- [A passing store fault can require a confirmed repair (open)](new-false-repair-marker.md)
+- [Health is briefly red while the coordinator drains (open)](new-health-red-in-coordinator-drain.md)
+- [`--help` printed a key in `FRESHDEX_URL`](new-help-shows-key.md)
+- [An id in exponent notation added a row instead of replacing one](new-import-exponent-id.md)
+- [An all-null Parquet column changed a field's proposed type](new-import-null-column-type.md)
+- [Import proposed mappings that the server refuses](new-import-refuses-own-proposal.md)
+- [An import over a slow link stopped with 408](new-import-slow-uplink.md)
+- [The default values of Java's high-level client were refused](new-java-default-requests.md)
+- [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
+- [A segment that replaces a seal is replayed by a takeover before the next flush (open)](new-late-segment-before-flush.md)
+- [Deleting segments that had replaced a seal left the log without one](new-late-segments-erase-seal.md)
+- [A minority keeps the lease if a partition starts during a restart (open)](new-minority-keeps-lease-in-restart.md)
+- [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
+- [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
+- [Searches fail in a partial partition, with green health (open)](new-partial-partition-fails-searches.md)
+- [A patch turned `"\ud83d"` in another member of its object into U+FFFD](new-patch-alters-half-surrogate.md)
+- [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
+- [Failing PUTs are detected late after a store stall (open)](new-put-failure-after-store-stall.md)
+- [Small differences from OpenSearch (open)](new-remaining-small-differences.md)
+- [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
+- [Pages by a large `scaled_float` skipped rows or never ended](new-scaled-single-value-pages.md)
+- [Paging by a large `scaled_float` sum never ended](new-scaled-sum-pages.md)
+- [A 17-digit `scaling_factor` changed when the catalog was read again](new-scaling-factor-changes-on-restart.md)
+- [Pages by `_score` repeated or skipped rows across a flush](new-score-pages-across-flush.md)
+- [Pages by score skipped rows during a rolling upgrade](new-score-pages-in-upgrade.md)
+- [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
+- [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
+- [A script removed no dotted key from an array](new-script-removal-in-array.md)
+- [A script replaced half of a surrogate pair beside the value that it changed](new-script-replaces-half-surrogate.md)
+- [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
+- [A store that is equally slow for all nodes replaces owners (open)](new-shared-slowness-replaces-owners.md)
+- [Five unlisted differences from OpenSearch in writes and reads](new-small-write-differences.md)
+- [A pause of 1.5 s ended exports and scrolls](new-snapshot-lost-in-pause.md)
+- [A sole voter answers stale reads after a pause with a stopped clock (open)](new-sole-voter-stale-read.md)
+- [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
+- [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
+- [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
+- [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)
+- [A task that was reported as ended changed rows after a partition](new-task-continues-after-partition.md)
+- [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
+- [`1e999` in a template's `_meta` made `GET /_template` a 500](new-template-with-huge-number.md)
+- [Truncating an open cache file ended the node with SIGBUS](new-truncated-cache-file.md)
+- [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
+- [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
+- [An unused upsert maps fields in a bulk of very large rows (open)](new-unused-upsert-of-large-rows.md)
+- [Updates can erase or miss a dotted key that precedes its mapping (open)](new-updates-of-old-dotted-keys.md)
+- [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
+- [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
+- [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
