@@ -211,7 +211,11 @@ impl Fixture {
 }
 
 fn check_each_role(degradation: Degradation) {
-    run_directed(SEED_COUNT, SPARSE_TOPOLOGY, async |fixture| {
+    check_roles_with_seeds(SEED_COUNT, degradation);
+}
+
+fn check_roles_with_seeds(seed_count: u64, degradation: Degradation) {
+    run_directed(seed_count, SPARSE_TOPOLOGY, async |fixture| {
         let victim = fixture.choose_role().await?;
         fixture
             .check_degradation(&[victim], degradation, 5 * SECOND)
@@ -233,6 +237,14 @@ fn node_with_packet_loss_stops_delaying_the_others() {
 fn node_with_light_packet_loss_in_one_direction_stops_delaying_the_others() {
     check_each_role(Degradation::OutgoingPacketLoss);
     check_each_role(Degradation::IncomingPacketLoss);
+}
+
+/// A few seeds in 100 miss the reaction time.
+#[test]
+#[should_panic(expected = "a call failed or exceeded")]
+fn known_issue_light_packet_loss_is_sometimes_detected_late() {
+    check_roles_with_seeds(200, Degradation::OutgoingPacketLoss);
+    check_roles_with_seeds(200, Degradation::IncomingPacketLoss);
 }
 
 #[test]
