@@ -86,6 +86,10 @@ pub fn verify_rows_with_schemas<'a>(
         .list_attribute_indexes()
         .for_each(|index| verify_attribute_index(index, &expected));
     (0..schema.fields.len() as FieldId)
+        .filter(|&field_id| {
+            let field = schema.get_field(field_id);
+            field.is_indexed && matches!(field.kind, freshdex_core::schema::FieldKind::Text { .. })
+        })
         .for_each(|field_id| verify_text_index(snapshot, field_id, &expected));
     verify_vector_index(snapshot, &expected);
 }
@@ -187,9 +191,7 @@ fn verify_text_index(
     field_id: FieldId,
     expected: &BTreeMap<RowId, ExpectedValues>,
 ) {
-    let Some(index) = snapshot.get_text_index(field_id) else {
-        return;
-    };
+    let index = snapshot.get_text_index(field_id).unwrap();
     for (prefix, number) in ["word", "k", ""].into_iter().cartesian_product(0..10) {
         let field_word = (field_id, format!("{prefix}{number}"));
         let word = field_word.1.as_str();
