@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use super::copyable_mapping::CopyableMapping;
 use super::deletion::{ContentGuard, DeletionQueue};
 
-/// One mapping of each mapped file, by inode number. The number is not reused while the mapping exists.
+/// One mapping of each mapped file, by inode number. Only a releasable mapping keeps its file open while it is copied,
+/// so the number of any other may have been reused.
 #[derive(Default)]
 pub(super) struct FileMappings(Mutex<HashMap<u64, Weak<FileMapping>>>);
 
@@ -28,7 +29,11 @@ impl FileMappings {
         let (file, guard) = deletions.open_file(path)?;
         let metadata = file.metadata()?;
         let existing = self.0.lock().get(&metadata.ino()).and_then(Weak::upgrade);
-        if let Some(mapping) = existing.filter(|_| metadata.nlink() > 1) {
+        if let Some(mapping) = existing
+            && metadata.nlink() > 1
+            && metadata.len() == mapping.memory.len() as u64
+            && (mapping.is_releasable() || std::fs::read(path)? == mapping.memory[..])
+        {
             return Ok(mapping);
         }
         // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
@@ -43,7 +48,10 @@ impl FileMappings {
             mappings.retain(|_, mapping| mapping.strong_count() > 0);
         }
         let entry = mappings.entry(metadata.ino()).or_default();
-        if entry.strong_count() == 0 {
+        if entry
+            .upgrade()
+            .is_none_or(|existing| !existing.is_releasable())
+        {
             *entry = Arc::downgrade(&mapping);
         }
         Ok(mapping)
@@ -104,7 +112,37 @@ impl Drop for FileMapping {
 mod tests {
     use std::io::Write;
 
+    use freshdex_shard::FileReference;
+
+    use super::{DeletionQueue, FileMappings};
     use crate::replica::storage::cache::{Cache, DiskCache};
+
+    #[test]
+    fn file_with_the_inode_number_of_a_copied_one_has_its_own_content() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["file", "link"].map(|name| directory.path().join(name));
+        let mappings = FileMappings::default();
+        let deletions = DeletionQueue::default();
+        let map_file = || {
+            mappings
+                .map_file(&deletions, &path, &Default::default())
+                .unwrap()
+        };
+        std::fs::write(&path, b"old").unwrap();
+        std::fs::hard_link(&path, link).unwrap();
+        let copied = map_file();
+        let reference = FileReference {
+            name: "file".into(),
+            size_bytes: 3,
+            checksum: crc32fast::hash(b"old"),
+        };
+        copied.create_copy(&reference).unwrap();
+        assert_eq!(map_file().memory.as_ptr(), copied.memory.as_ptr());
+
+        // Overwriting stands for the reuse of the number, which no file system guarantees.
+        std::fs::write(&path, b"new").unwrap();
+        assert_eq!(&map_file().memory[..], b"new");
+    }
 
     #[test]
     fn linked_file_shares_its_mapping_and_survives_removal_of_its_first_name() {
