@@ -157,6 +157,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Deleting segments that had replaced a seal left the log without one](new-late-segments-erase-seal.md)
 - [A minority keeps the lease if a partition starts during a restart (open)](new-minority-keeps-lease-in-restart.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
+- [An `_msearch` on a small node refuses its own searches (open)](new-msearch-refuses-itself.md)
 - [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
 - [Searches fail in a partial partition, with green health (open)](new-partial-partition-fails-searches.md)
 - [A patch turned `"\ud83d"` in another member of its object into U+FFFD](new-patch-alters-half-surrogate.md)
@@ -173,12 +174,15 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
 - [A script replaced half of a surrogate pair beside the value that it changed](new-script-replaces-half-surrogate.md)
+- [The aggregation results of open scrolls are outside the budgets (open)](new-scroll-keeps-aggregations.md)
 - [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
 - [A store that is equally slow for all nodes replaces owners (open)](new-shared-slowness-replaces-owners.md)
 - [Five unlisted differences from OpenSearch in writes and reads](new-small-write-differences.md)
 - [A pause of 1.5 s ended exports and scrolls](new-snapshot-lost-in-pause.md)
 - [A sole voter answers stale reads after a pause with a stopped clock (open)](new-sole-voter-stale-read.md)
+- [Sorted scrolls deadlocked on their budget](new-sorted-scrolls-deadlock.md)
 - [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
+- [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
 - [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
 - [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
 - [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)

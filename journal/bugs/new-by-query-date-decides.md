@@ -4,6 +4,7 @@
 
 **Cause.** Among mixed values, all strings had one rank, and the last decided.
 
-**Fix.** Strings whose detected types disagree are mapped as text.
+**Fix.** Strings whose detected types disagree are mapped as text. **Open:** the cursors tester showed that this also makes `["5", "19.5"]` text under `numeric_detection`
+(`test_stored_numeric_strings_are_mapped_as_float`).
 
 **Test.** `stored_text_beside_a_date_is_mapped_as_text`.

@@ -10,7 +10,7 @@ that field as the id and says how to write it. If another field is the id, the m
 rejected: a second import would duplicate every product.
 
 **Incomplete at first.** The requests tester concatenated two frames of equal length, so that each partition had the first range and its length. Files below one
-directory argument that share a range are now treated the same way. The recovery tester then passed the partitions by a glob, so those of one data set count too. Other files that are named separately do not, because they can be versions of one frame.
+directory argument that share a range are now treated the same way. The recovery tester then passed the partitions by a glob, so those of one data set count too. Other files that are named separately do not, because they can be versions of one frame. **That remains open** (`test_import_of_separately_named_parts_keeps_all_rows_or_fails`). A `=` in a file's own name was first taken for a partition.
 
 A table that pyarrow has sorted without changing its length cannot be detected. pandas reads the same ids from it.
 

@@ -117,13 +117,14 @@ impl<'a> Run<'_, 'a> {
                 for object in self.list_stored_objects(list)? {
                     let value = self.find_entry(object, Value::String(remainder))?;
                     has_key |= value.is_some();
-                    match value {
-                        Some(Value::List(index)) => values.extend(&self.heap.lists[index].content),
-                        value => values.extend(value),
-                    }
+                    let elements = match &value {
+                        Some(Value::List(index)) => &self.heap.lists[*index].content[..],
+                        value => value.as_slice(),
+                    };
+                    self.heap
+                        .count_work(2 * elements.len() * ELEMENT_WORK_BYTES)?;
+                    values.extend_from_slice(elements);
                 }
-                self.heap
-                    .count_work(2 * values.len() * ELEMENT_WORK_BYTES)?;
                 Ok(has_key.then(|| {
                     let list = self.heap.create_list(values.clone(), Origin::Script);
                     self.dotted_keys.collected_lists.push((key, list, values));

@@ -158,16 +158,23 @@ impl ShardScroll {
                         .rank_without_sources(&shards.plan, &self.request, false)
                 };
                 let mut hits = shards.retry_read(rank_hits).await?.hits;
+                let mut reserve_hits = |hits: &[RankedRow]| {
+                    let hit_sizes = self
+                        .queue
+                        .iter()
+                        .chain(hits)
+                        .map(RankedRow::estimate_memory_bytes);
+                    self.memory
+                        .reserve_bytes((self.request_bytes + hit_sizes.sum::<usize>()) as u64)
+                };
+                if reserve_hits(&hits).is_err() {
+                    // Scrolls that all wait for memory to read ahead would never release any.
+                    hits.truncate((hit_count as usize).saturating_sub(self.queue.len()).max(1));
+                    reserve_hits(&hits)?;
+                }
                 let Some(last_hit) = hits.last() else {
                     return Ok(false);
                 };
-                let hit_sizes = self
-                    .queue
-                    .iter()
-                    .chain(&hits)
-                    .map(RankedRow::estimate_memory_bytes);
-                self.memory
-                    .reserve_bytes((self.request_bytes + hit_sizes.sum::<usize>()) as u64)?;
                 Arc::make_mut(&mut self.request).search_after = Some(last_hit.sort_values.to_vec());
                 hits.iter_mut()
                     .for_each(|hit| hit.sort_values.truncate(*shown_key_count));

@@ -51,8 +51,10 @@ pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
 /// Returns the directory above the partition that `path` is in, or else `path`.
 fn get_dataset_path(path: &Path) -> &Path {
     let is_partition = |path: &&Path| {
-        path.file_name()
-            .is_some_and(|name| name.as_encoded_bytes().contains(&b'='))
+        path.is_dir()
+            && path
+                .file_name()
+                .is_some_and(|name| name.as_encoded_bytes().contains(&b'='))
     };
     path.ancestors()
         .filter(is_partition)
