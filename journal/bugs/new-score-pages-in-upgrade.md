@@ -4,6 +4,6 @@
 
 **Cause.** The [fix for pages across a flush](new-score-pages-across-flush.md) made new replicas count document frequencies that old ones sample.
 
-**Fix.** Replicas count them only from cluster version 3 on. A cursor that is open at the moment of the rise can still shift once.
+**Fix.** Replicas count them only from cluster version 3 on. Until then a flush shifts a cursor, as in `dd3df4c`, and so can the rise itself.
 
 **Test.** `score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete`.
