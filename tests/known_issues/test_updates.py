@@ -88,3 +88,11 @@ class UpdatesTest(unittest.TestCase):
         self.assertFalse(self.require_success("POST", "/_bulk", lines)["errors"])
         mappings = self.require_success("GET", "/_mapping")["shop"]["mappings"]
         check_promise(mappings["properties"].get("price"), None)
+
+    @expect_failure
+    def test_script_removes_a_dotted_key_below_an_array_that_it_assigned(self) -> None:
+        self.require_success("PUT", "")
+        self.require_success("PUT", "/_doc/1", {"offers": [{"price": 77}]})
+        script = "def o = ctx._source.offers; o.add([:]); ctx._source.offers = o; ctx._source.remove('offers.price')"
+        is_acknowledged = self.update_row({"script": script})
+        check_promise("77" in self.get_source_json(), not is_acknowledged)

@@ -146,6 +146,23 @@ mod tests {
     const LARGE_CHUNK_BYTES: usize = SHARES_PER_CHUNK * SMALL_CHUNK_BYTES;
 
     #[tokio::test(start_paused = true)]
+    async fn node_limit_applies_from_the_size_of_a_small_chunk_on() {
+        let throttle = Arc::new(TransferThrottle::new());
+        throttle.set_congestion(Congestion {
+            chunk_limit: 4,
+            ..Congestion::NONE
+        });
+        let limit = TransferLimit::for_recovery(&throttle);
+        let start_time = Instant::now();
+        let transfer = || async { sleep(Duration::from_secs(1)).await };
+        join_all(
+            (0..24).map(|_| limit.run_transfer(Direction::Download, SMALL_CHUNK_BYTES, transfer())),
+        )
+        .await;
+        assert_eq!(start_time.elapsed().as_secs(), 6);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn node_limit_applies_per_direction_across_all_series() {
         let throttle = Arc::new(TransferThrottle::new());
         let limits: [_; 8] = std::array::from_fn(|_| TransferLimit::for_background(&throttle));
