@@ -9,4 +9,4 @@ The queries tester found it: with `interval: 33.333`, the price 33.33 was in the
 **Test.** `scaled_histogram_agrees_with_the_range_queries_of_its_edges` in `cluster_processes/ranking.rs`. OpenSearch is no reference here:
 see "Edges of buckets" in docs/compatibility.md.
 
-**Cost.** None.
+**Cost.** With an interval below half of the field's precision, a value can fall into a later bucket than in OpenSearch.

@@ -118,9 +118,6 @@ impl<'a> Samples<'a> {
         let shard_label = ("shard", shard_id.as_str());
         let labels = [index_label, shard_label];
         self.add_gauge("shard_epoch", &labels, shard.epoch as f64)?;
-        if shard.has_unknown_sizes {
-            return Ok(());
-        }
         self.add_gauge("shard_rows", &labels, tiers.row_count as f64)?;
         self.add_gauge("shard_merge_lag_seconds", &labels, tiers.merge_lag_seconds)?;
         for (tier, entry_count, size_bytes) in [
