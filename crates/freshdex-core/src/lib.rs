@@ -15,7 +15,7 @@ pub mod export;
 pub mod function_score;
 pub mod json;
 pub mod mapping;
-mod member_index;
+mod name_index;
 pub mod number;
 pub mod operation;
 pub mod pinned_index;

@@ -10,7 +10,7 @@ use crate::date::DateFormat;
 use crate::mapping::{
     DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, DynamicRules, complete_definition,
 };
-use crate::member_index::MemberIndex;
+use crate::name_index::NameIndex;
 use crate::placeholder::find_placeholder;
 use crate::schema_history::SchemaChange;
 use crate::service::IndexId;
@@ -159,7 +159,9 @@ pub struct Schema {
     #[serde(default)]
     pub changes: Vec<SchemaChange>,
     #[serde(skip)]
-    pub(crate) member_index: MemberIndex,
+    pub(crate) member_index: NameIndex,
+    #[serde(skip)]
+    pub(crate) field_index: NameIndex,
 }
 
 /// What happens to an unmapped member of an object.
@@ -239,15 +241,12 @@ impl Schema {
 
     /// Finds a field by its full dotted name.
     pub fn find_field(&self, name: &str) -> Option<FieldId> {
-        self.fields
-            .iter()
-            .position(|field| field.name == name)
-            .map(|index| index as FieldId)
+        self.field_index.find_id(&self.fields, name)
     }
 
     /// Finds a mapped top-level member by name.
     pub fn find_member(&self, name: &str) -> Option<MemberId> {
-        self.member_index.find_member(&self.members, name)
+        self.member_index.find_id(&self.members, name)
     }
 }
 

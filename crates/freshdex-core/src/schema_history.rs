@@ -58,9 +58,10 @@ impl Schema {
     /// Restores the fields, members and objects of `version`, which are all that applying an operation depends on.
     pub fn revert_to_version(&mut self, version: SchemaVersion) {
         for change in self.changes.drain(version as usize..).rev() {
-            self.fields.truncate(change.field_count);
-            self.members.truncate(change.member_count);
-            self.member_index = Default::default();
+            self.field_index
+                .truncate_entries(&mut self.fields, change.field_count);
+            self.member_index
+                .truncate_entries(&mut self.members, change.member_count);
             for (member_id, input_count) in change.input_counts {
                 self.members[usize::from(member_id)]
                     .inputs

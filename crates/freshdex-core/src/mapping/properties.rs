@@ -7,7 +7,6 @@
 use super::field::{create_field_error, parse_field};
 use super::{METADATA_FIELDS, create_conflict_error, create_unsupported_error, join_path};
 use crate::json::JsonValue;
-use crate::member_index::scan_members;
 use crate::schema::{Dynamic, Field, FieldInput, FieldKind, Member, MemberId, ObjectMapping};
 use crate::{Error, FieldId, Result, Schema};
 
@@ -93,12 +92,14 @@ impl<'a> SchemaBuilder<'a> {
         if path.split('.').any(str::is_empty) || METADATA_FIELDS.contains(&member_name) {
             return Err(create_field_error(path, "has an empty or reserved name"));
         }
-        if scan_members(&self.schema.members, member_name).is_none() {
-            self.schema.member_index = Default::default();
-            self.schema.members.push(Member {
+        if self.schema.find_member(member_name).is_none() {
+            let member = Member {
                 name: member_name.to_owned(),
                 inputs: Vec::new(),
-            });
+            };
+            self.schema
+                .member_index
+                .push_entry(&mut self.schema.members, member);
         }
         for (length, _) in path.match_indices('.') {
             match self.schema.objects.get(&path[..length]) {
@@ -201,7 +202,9 @@ impl<'a> SchemaBuilder<'a> {
             return Err(create_shape_error(&field.name));
         }
         let Some(field_id) = self.schema.find_field(&field.name) else {
-            self.schema.fields.push(field);
+            self.schema
+                .field_index
+                .push_entry(&mut self.schema.fields, field);
             self.check_field_limit()?;
             return Ok(((self.schema.fields.len() - 1) as FieldId, true));
         };
@@ -228,7 +231,7 @@ impl<'a> SchemaBuilder<'a> {
         let mut segments = path.split('.');
         let member_id = segments
             .next()
-            .and_then(|name| scan_members(&self.schema.members, name));
+            .and_then(|name| self.schema.find_member(name));
         (
             member_id.expect("a property's member is added first"),
             segments.map(str::to_owned).collect(),

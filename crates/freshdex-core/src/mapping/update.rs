@@ -113,9 +113,9 @@ fn merge_properties<'a>(
         .map(|(name, _)| (name.clone(), None))
         .collect();
     for (position, (name, _)) in properties.iter().enumerate() {
-        positions
-            .entry(name.clone())
-            .and_modify(|entry| *entry = Some(position));
+        if let Some(entry) = positions.get_mut(name) {
+            *entry = Some(position);
+        }
     }
     for (name, update) in updates {
         match positions[&name] {
