@@ -67,6 +67,8 @@ pub(super) struct Exclusions {
     by_shard: BTreeMap<ShardKey, BTreeMap<NodeId, Exclusion>>,
     /// The shards whose owner is to be replaced.
     blocked_shards: BTreeSet<ShardKey>,
+    /// Since when each member has been unhealthy, and since when draining.
+    eviction_times: [BTreeMap<NodeId, Time>; 2],
 }
 
 impl Exclusions {
@@ -98,6 +100,31 @@ impl Exclusions {
             .collect()
     }
 
+    /// Returns the excluded nodes that must not replace `owner`. One that is unhealthy or drains tries each of them once
+    /// more, because the fault behind an earlier exclusion may have ended.
+    pub(super) fn list_ineligible_successors(
+        &self,
+        now: Time,
+        key: ShardKey,
+        owner: Option<NodeId>,
+    ) -> Vec<NodeId> {
+        let eviction_times = self.eviction_times.iter();
+        let eviction_time = eviction_times.filter_map(|times| times.get(&owner?)).max();
+        let mut node_ids = self.list_excluded_nodes(now, key);
+        node_ids
+            .retain(|node_id| Some(&self.by_shard[&key][node_id].failure_time) >= eviction_time);
+        node_ids
+    }
+
+    fn record_evictions(&mut self, now: Time, node_ids: [&BTreeSet<NodeId>; 2]) {
+        for (times, node_ids) in self.eviction_times.iter_mut().zip(node_ids) {
+            times.retain(|node_id, _| node_ids.contains(node_id));
+            for &node_id in node_ids {
+                times.entry(node_id).or_insert(now);
+            }
+        }
+    }
+
     /// Returns the nodes that are excluded for any shard.
     pub(super) fn collect_excluded_nodes(&self, now: Time) -> BTreeSet<NodeId> {
         let keys = self.by_shard.keys();
@@ -120,6 +147,11 @@ impl Coordinator {
         let exclusions = &mut self.exclusions;
         exclusions.remove_expired_entries(now);
         exclusions.blocked_shards.clear();
+        let health = self.health.get_summary();
+        let unhealthy_nodes = (health.diagnoses.keys().copied())
+            .filter(|node_id| health.is_unhealthy(*node_id))
+            .collect();
+        exclusions.record_evictions(now, [&unhealthy_nodes, &self.state.draining]);
         let find_index = |index_id| self.state.indexes.get(index_id);
         let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
         for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
@@ -134,7 +166,7 @@ impl Coordinator {
             if exclusions.exclude_node(now, key, placement.epoch, owner) {
                 let node = self.state.members.get(&owner).map(|member| &member.name);
                 let failure = shard.failures.get(&owner);
-                let reason = failure.map_or("its uploads get no answer", String::as_str);
+                let reason = failure.map_or("its uploads are stalled", String::as_str);
                 tracing::warn!(shard = ?key, node, reason, "owner is blocked; trying another node");
             }
             for &node_id in shard.failures.keys() {

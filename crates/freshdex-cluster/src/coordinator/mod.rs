@@ -416,6 +416,11 @@ impl Coordinator {
             get_condition: &|key, placement| ShardCondition {
                 is_owner_blocked: self.exclusions.is_owner_blocked(key),
                 excluded_nodes: self.exclusions.list_excluded_nodes(now, key),
+                ineligible_successors: (self.exclusions).list_ineligible_successors(
+                    now,
+                    key,
+                    placement.owner,
+                ),
                 drain_successors: (placement.standbys.iter().copied())
                     .filter(|&standby| {
                         self.progress[&key.index_id].shards[key.shard_id as usize]

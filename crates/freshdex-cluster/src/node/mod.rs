@@ -30,6 +30,7 @@ use crate::replica::export::ExportRequest;
 use crate::replica::read_request::ReadRequest;
 use crate::replica::requests::{MaintenanceRequest, PrefetchRequest, TiersRequest};
 use crate::replica::storage::cache::Cache;
+use crate::replica::store_comparison::StoreProbeRequest;
 use crate::rpc::{
     Body, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network, RequestKind,
 };
@@ -154,7 +155,9 @@ impl Node {
             RequestKind::Export => {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
             }
-
+            RequestKind::StoreProbe => {
+                endpoint.serve_call::<StoreProbeRequest>(replicas, from, call_id, body)
+            }
             RequestKind::Forwarded => endpoint.serve_call::<ForwardedCall>(
                 &self.gateway.call_handler,
                 from,

@@ -20,6 +20,7 @@ use super::quarantine::ApplyMarker;
 use super::read::MAX_PENDING_QUERIES;
 use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
 use super::retained_snapshots::RetainedSnapshots;
+use super::stall::StallMonitor;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
 use super::storage::preload::Preloads;
@@ -48,6 +49,7 @@ pub(crate) struct ReplicaHost {
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
     pub(super) requirement_reads: RequirementReads,
+    pub(super) stall_monitor: Mutex<StallMonitor>,
     pub(super) apply_markers: Mutex<BTreeMap<ShardKey, Arc<ApplyMarker>>>,
     pub(super) apply_retry_lock: Mutex<()>,
     pub(super) memory_quarantine: Arc<MemoryQuarantine>,
@@ -87,6 +89,7 @@ impl ReplicaHost {
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
             requirement_reads: RequirementReads::default(),
+            stall_monitor: Mutex::default(),
             apply_markers: Mutex::default(),
             apply_retry_lock: Mutex::default(),
             scrub_lock: tokio::sync::Mutex::default(),

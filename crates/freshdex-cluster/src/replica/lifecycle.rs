@@ -17,7 +17,6 @@ use super::engine::Engine;
 use super::owner::Owner;
 use super::recovery::{OpenReplica, OpenStorage, Takeover, open_standby, take_over_shard};
 use super::schedule::ReplicaProgress;
-use super::stall::UploadMonitor;
 use super::storage::ReplicaStorage;
 use super::storage::maintenance::{follow_manifests, maintain_storage};
 use super::storage::preload::Preloader;
@@ -44,7 +43,7 @@ pub(super) struct Replica {
     role: Role,
     /// Why the replica last failed, until it has taken up its role.
     failure: Option<Error>,
-    upload_monitor: UploadMonitor,
+    has_stalled_uploads: bool,
     /// The current role's address.
     events: EventSender,
 }
@@ -91,7 +90,7 @@ impl Replica {
                 .map(|parent_key| Preloader::start(host, key, parent_key)),
             role: Role::New,
             failure: None,
-            upload_monitor: UploadMonitor::default(),
+            has_stalled_uploads: false,
             events,
         }
     }
@@ -217,7 +216,7 @@ impl Replica {
             owner.stream.expect_returning_replica(context.now);
         }
         self.role = Role::Owner(owner);
-        self.upload_monitor = UploadMonitor::default();
+        self.has_stalled_uploads = false;
         self.failure = None;
     }
 
@@ -364,10 +363,9 @@ impl Replica {
                         .filter(|_| is_draining);
                     engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);
-                    if context.state.get_cluster_version() >= ClusterVersion::V3 {
-                        self.upload_monitor
-                            .poll_uploads(context.now, &self.events.host);
-                    }
+                    let has_backlog = engine.get_pressure() > 0.0;
+                    self.has_stalled_uploads =
+                        self.events.host.poll_uploads(context.now, has_backlog);
                 }
                 owner.poll_owner(context, engine);
             }
@@ -472,9 +470,7 @@ impl Replica {
         });
         let preload = self.preloader.as_ref().and_then(Preloader::get_outcome);
         let state = match (engine, &self.role) {
-            (Some(_), Role::Owner(_)) if self.upload_monitor.is_stalled => {
-                ReplicaState::UploadsStalled
-            }
+            (Some(_), Role::Owner(_)) if self.has_stalled_uploads => ReplicaState::UploadsStalled,
             (Some(_), _) => ReplicaState::Open,
             (None, Role::Failed { .. }) => ReplicaState::Failed,
             (None, _) if preload == Some(Ok(())) => ReplicaState::Preloaded,

@@ -22,6 +22,7 @@ mod schedule;
 mod split;
 mod stall;
 pub(crate) mod storage;
+pub(crate) mod store_comparison;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,11 +1,13 @@
-//! Finds out that a replica makes no progress while it opens, takes over or flushes. The store client repeats a request
-//! without a limit, so that causes no error.
+//! Finds out that a replica makes no progress while it opens, takes over or flushes, and that another node would. The
+//! store client repeats a request without a limit, so that causes no error.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_runtime::Time;
 
 use super::ReplicaHost;
+use super::store_comparison::{StoreClient, StoreComparison};
 
 /// For one GET or LIST of a manifest or a log.
 const READ_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -16,46 +18,90 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond the time that a chunk's size explains.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// For one chunk of any size, while the owner's backlog delays writes.
+const BACKLOG_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A store that needs longer for the WAL is slow or stalled as a whole, which explains an upload's duration too.
 const MAX_WAL_PUT_LATENCY: Duration = Duration::from_secs(1);
 
-/// Watches the uploads of an owner's node.
+/// Watches the store requests of a node.
 #[derive(Default)]
-pub(super) struct UploadMonitor {
+pub(super) struct StallMonitor {
+    /// Indexed by [`StoreClient`].
+    read_comparisons: [StoreComparison; 2],
+    /// For the owners without and with a backlog.
+    upload_comparisons: [StoreComparison; 2],
     last_store_fault_time: Time,
-    pub is_stalled: bool,
-}
-
-impl UploadMonitor {
-    pub(super) fn poll_uploads(&mut self, now: Time, host: &ReplicaHost) {
-        let Some(wait_start) = host.transfer_store.find_put_wait_start() else {
-            self.is_stalled = false;
-            return;
-        };
-        let wal_wait_start = host.control_store.find_put_wait_start();
-        if wal_wait_start.is_some_and(|start_time| now > start_time + MAX_WAL_PUT_LATENCY) {
-            self.last_store_fault_time = now;
-        }
-        let start_time = wait_start.max(self.last_store_fault_time);
-        self.is_stalled = now > start_time + UPLOAD_TIMEOUT
-            && host.control_store.get_last_answer_time() > start_time;
-    }
+    /// Until then, an owner with a backlog stays stalled, although its slow upload has ended.
+    slow_upload_expiry_time: Time,
 }
 
 impl ReplicaHost {
+    /// Returns whether an owner's uploads are stalled. `has_backlog` means that it exerts admission pressure.
+    pub(super) fn poll_uploads(self: &Arc<Self>, now: Time, has_backlog: bool) -> bool {
+        let monitor = &mut *self.stall_monitor.lock();
+        let is_still_slow = has_backlog && now < monitor.slow_upload_expiry_time;
+        let uploads = self.transfer_store.get_pending_writes();
+        let Some(mut upload) = uploads.find_oldest_request() else {
+            return is_still_slow;
+        };
+        let wal_wait_start = self.control_store.find_put_wait_start();
+        if wal_wait_start.is_some_and(|start_time| now > start_time + MAX_WAL_PUT_LATENCY) {
+            monitor.last_store_fault_time = now;
+        }
+        // The next attempt of an upload that a fault of the whole store has swallowed can take several seconds to start.
+        let is_urgent = has_backlog && upload.start_time > monitor.last_store_fault_time;
+        let timeout = if is_urgent {
+            BACKLOG_UPLOAD_TIMEOUT
+        } else {
+            upload.start_time = upload.due_time.max(monitor.last_store_fault_time);
+            UPLOAD_TIMEOUT
+        };
+        let is_slow = self.control_store.get_last_answer_time() > upload.start_time
+            && monitor.upload_comparisons[usize::from(is_urgent)].poll_comparison(
+                self,
+                StoreClient::Transfer,
+                upload,
+                uploads.count_requests(),
+                timeout,
+            );
+        if is_slow {
+            monitor.slow_upload_expiry_time = now + UPLOAD_TIMEOUT;
+        }
+        is_slow || is_still_slow
+    }
+
     /// Returns why work that began at `start_time` is stalled, if it is.
-    pub(super) fn find_stall(&self, start_time: Time, needs_downloads: bool) -> Option<String> {
+    pub(super) fn find_stall(
+        self: &Arc<Self>,
+        start_time: Time,
+        needs_downloads: bool,
+    ) -> Option<String> {
+        let comparisons = &mut self.stall_monitor.lock().read_comparisons;
         let stores = [
-            Some((&self.control_store, READ_TIMEOUT)),
-            needs_downloads.then_some((&self.transfer_store, DOWNLOAD_TIMEOUT)),
+            Some((StoreClient::Control, &self.control_store, READ_TIMEOUT)),
+            needs_downloads.then_some((
+                StoreClient::Transfer,
+                &self.transfer_store,
+                DOWNLOAD_TIMEOUT,
+            )),
         ];
-        let (_, timeout) = stores.into_iter().flatten().find(|(store, timeout)| {
-            // A store that answers nothing is left to the health model, which compares the nodes. Its probes are the
-            // other requests of an idle node.
-            store.find_read_wait_start().is_some_and(|wait_start| {
-                store.get_last_answer_time() > wait_start.max(start_time) + *timeout
-            })
-        })?;
+        let (.., timeout) = stores
+            .into_iter()
+            .flatten()
+            .find(|&(client, store, timeout)| {
+                let reads = store.get_pending_reads();
+                reads.find_oldest_request().is_some_and(|mut read| {
+                    read.start_time = read.due_time;
+                    // A store that answers nothing is left to the health model. Its probes are the other requests of an idle
+                    // node.
+                    let is_overdue =
+                        store.get_last_answer_time() > read.due_time.max(start_time) + timeout;
+                    let comparison = &mut comparisons[client as usize];
+                    comparison.poll_comparison(self, client, read, reads.count_requests(), timeout)
+                        && is_overdue
+                })
+            })?;
         Some(format!(
             "the object store has left a read of node {} unanswered for over {timeout:?}",
             self.endpoint.member.name

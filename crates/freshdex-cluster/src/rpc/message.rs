@@ -131,6 +131,8 @@ pub(crate) enum RequestKind {
     Administration,
     Statistics,
     Forwarded,
+    /// From cluster version 3.
+    StoreProbe,
 }
 
 impl RequestKind {

@@ -23,7 +23,7 @@ const fn create_topology(node_count: usize, standby_count: u32) -> Topology {
 }
 
 impl Fixture {
-    async fn fetch_shard_status(&self) -> Result<ShardStatus> {
+    pub(crate) async fn fetch_shard_status(&self) -> Result<ShardStatus> {
         let gateway = self.workload.cluster.choose_gateway().await;
         let request = gateway.call_node(|node| async move { node.get_cluster_status().await });
         let mut status = request.await.context("the gateway has stopped")??;
@@ -205,10 +205,11 @@ fn owner_that_cannot_upload_its_flushes_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an owner with slow flushes keeps its shard")]
-fn known_issue_owner_with_slow_flushes_is_not_replaced() {
-    assert!(
-        is_writable_with_upload_fault(1, StoreFault::DelayRequest(8 * SECOND)),
-        "known issue: an owner with slow flushes keeps its shard"
-    );
+fn owner_with_slow_flushes_is_replaced() {
+    for delay_seconds in [3, 8] {
+        assert!(is_writable_with_upload_fault(
+            2,
+            StoreFault::DelayRequest(delay_seconds * SECOND)
+        ));
+    }
 }

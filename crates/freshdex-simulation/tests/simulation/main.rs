@@ -27,6 +27,7 @@ mod search_phases;
 mod shard_health;
 mod slow_nodes;
 mod splits;
+mod store_faults;
 mod upgrades;
 mod votes;
 mod write_groups;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 
-use super::Store;
+use super::{RequestDescriptor, Store, StoreOperation};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -101,18 +101,21 @@ impl Store {
         self.run_attempts(path, schedule, start_attempt).await
     }
 
-    /// Like [`Self::run_request`], for a request that [`Self::find_read_wait_start`] covers.
+    /// Like [`Self::run_request`], for a request that [`Self::get_pending_reads`] covers.
     pub(super) async fn run_read<T, F: Future<Output = Result<T, AttemptError>>>(
         &self,
+        operation: StoreOperation,
         path: &str,
         schedule: AttemptSchedule,
         start_attempt: impl Fn() -> F,
     ) -> T {
         let _permit = self.limits.acquire_permit(self.class).await;
         let transfer_time = schedule.hedge_delay * u32::from(schedule.size_bytes > 0);
-        let _pending = self
-            .read_tracker
-            .start_put(self.runtime.get_time() + transfer_time);
+        let descriptor = RequestDescriptor::new(operation, path, schedule.size_bytes);
+        let now = self.runtime.get_time();
+        let _guard = self
+            .pending_reads
+            .track_request(descriptor, now, now + transfer_time);
         self.run_attempts(path, schedule, start_attempt).await
     }
 

@@ -10,6 +10,7 @@ mod hedge_budget;
 mod limits;
 mod pending;
 mod put_latency;
+mod tracking;
 
 use std::collections::BTreeSet;
 use std::future::{Future, ready};
@@ -38,7 +39,8 @@ pub use self::limits::RequestClass;
 use self::limits::RequestLimits;
 use self::pending::PendingRequests;
 pub use self::put_latency::PutLatency;
-use self::put_latency::{PendingPut, PutTracker};
+use self::put_latency::PutTracker;
+pub use self::tracking::{RequestDescriptor, RequestTracker, StoreOperation, TrackedRequest};
 use crate::envelope::Record;
 
 /// The limit of S3 on the keys of one DeleteObjects request.
@@ -95,8 +97,8 @@ pub struct Store {
     counters: Arc<StoreCounters>,
     median_put_micros: Arc<AtomicU64>,
     put_tracker: Arc<PutTracker>,
-    /// Has only the start times of the pending GETs and LISTs.
-    read_tracker: Arc<PutTracker>,
+    pending_reads: Arc<RequestTracker>,
+    pending_writes: Arc<RequestTracker>,
     hedge_budget: Arc<HedgeBudget>,
     limits: Arc<RequestLimits>,
     class: RequestClass,
@@ -116,7 +118,8 @@ impl Store {
             counters,
             median_put_micros: Arc::new(AtomicU64::new(50_000)),
             put_tracker: Arc::default(),
-            read_tracker: Arc::default(),
+            pending_reads: Arc::default(),
+            pending_writes: Arc::default(),
             hedge_budget: Arc::new(HedgeBudget::new()),
             limits: Arc::new(RequestLimits::new()),
             class: RequestClass::General,
@@ -136,6 +139,16 @@ impl Store {
     pub fn with_pacing_rate(&self, pacing_rate: Option<PacingRate>) -> Self {
         Self {
             pacing_rate,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the same store, with requests that count toward neither its latency nor its pending reads and writes.
+    pub fn without_tracking(&self) -> Self {
+        Self {
+            put_tracker: Arc::default(),
+            pending_reads: Arc::default(),
+            pending_writes: Arc::default(),
             ..self.clone()
         }
     }
@@ -185,24 +198,28 @@ impl Store {
         self.put_tracker.get_latency(self.runtime.get_time())
     }
 
-    /// Returns since when the oldest GET or LIST of this store and its clones has been due, retries included.
-    pub fn find_read_wait_start(&self) -> Option<Time> {
-        self.read_tracker.find_oldest_start_time()
+    /// Returns the GETs and LISTs of this store and its clones.
+    pub fn get_pending_reads(&self) -> &RequestTracker {
+        &self.pending_reads
     }
 
-    /// Like [`Self::find_read_wait_start`], for PUTs.
+    /// Like [`Self::get_pending_reads`], for PUTs.
+    pub fn get_pending_writes(&self) -> &RequestTracker {
+        &self.pending_writes
+    }
+
+    /// Returns since when the oldest PUT of this store and its clones has been due, retries included.
     pub fn find_put_wait_start(&self) -> Option<Time> {
         self.put_tracker.find_oldest_start_time()
     }
 
-    fn track_put(&self, size_bytes: usize) -> PendingPut<'_> {
+    fn get_put_due_time(&self, size_bytes: usize) -> Time {
         let excess_bytes = size_bytes.saturating_sub(LARGE_PUT_BYTES);
         let transfer_time = Duration::from_secs_f64(
             size_bytes as f64 / MIN_BYTES_PER_SECOND
                 + excess_bytes as f64 / LARGE_PUT_BYTES_PER_SECOND,
         );
-        self.put_tracker
-            .start_put(self.runtime.get_time() + transfer_time)
+        self.runtime.get_time() + transfer_time
     }
 
     fn route_path(&self, path: &str) -> usize {
@@ -215,7 +232,9 @@ impl Store {
     pub async fn get_object(&self, path: &str, expected_bytes: usize) -> Option<Versioned<Bytes>> {
         let attempt = || self.send_get(path).err_into();
         let schedule = self.get_schedule(expected_bytes);
-        let object = self.run_read(path, schedule, attempt).await?;
+        let object = self
+            .run_read(StoreOperation::Get, path, schedule, attempt)
+            .await?;
         self.hedge_budget.record_request(object.value.len());
         Some(object)
     }
@@ -274,7 +293,12 @@ impl Store {
         let start_time = self.runtime.get_time();
         self.hedge_budget.record_request(size_bytes);
         let schedule = self.get_schedule(size_bytes);
-        let pending = self.track_put(size_bytes);
+        let due_time = self.get_put_due_time(size_bytes);
+        let pending = self.put_tracker.start_put(due_time);
+        let descriptor = RequestDescriptor::new(StoreOperation::Put, path, size_bytes);
+        let _guard = self
+            .pending_writes
+            .track_request(descriptor, start_time, due_time);
         let outcome = self.run_attempts(path, schedule, attempt).await;
         pending.finish_put(self.runtime.get_time());
         self.record_put_latency(self.runtime.get_elapsed(start_time));
@@ -405,16 +429,15 @@ impl Store {
     /// Lists the path and size of every object below `directory`, in no particular order.
     pub async fn list_objects(&self, directory: &str) -> Vec<(String, u64)> {
         let prefix = Path::from(directory);
-        self.list_endpoints(directory, |endpoint| endpoint.list(Some(&prefix)))
+        self.list_endpoints(directory, None, |endpoint| endpoint.list(Some(&prefix)))
             .await
     }
 
     /// Like [`Self::list_objects`], for the paths that sort after `offset`.
     pub async fn list_objects_after(&self, directory: &str, offset: &str) -> Vec<(String, u64)> {
         let prefix = Path::from(directory);
-        let offset = Path::from(offset);
-        self.list_endpoints(directory, |endpoint| {
-            endpoint.list_with_offset(Some(&prefix), &offset)
+        self.list_endpoints(directory, Some(offset), |endpoint| {
+            endpoint.list_with_offset(Some(&prefix), &Path::from(offset))
         })
         .await
     }
@@ -422,12 +445,15 @@ impl Store {
     async fn list_endpoints(
         &self,
         directory: &str,
+        offset: Option<&str>,
         list_endpoint: impl Fn(&dyn ObjectStore) -> BoxStream<'static, object_store::Result<ObjectMeta>>,
     ) -> Vec<(String, u64)> {
         let list_endpoint = &list_endpoint;
         let requests = self.endpoints.iter().map(|endpoint| {
             let attempt = move || list_endpoint(endpoint).try_collect::<Vec<_>>().err_into();
-            self.run_read(directory, AttemptSchedule::LIST, attempt)
+            let offset = offset.map(str::to_owned);
+            let operation = StoreOperation::ListObjects { offset };
+            self.run_read(operation, directory, AttemptSchedule::LIST, attempt)
         });
         let objects = join_all(requests).await.into_iter().flatten();
         objects
@@ -442,7 +468,12 @@ impl Store {
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list_with_delimiter(Some(&prefix)).err_into();
             let listed = self
-                .run_read(directory, AttemptSchedule::LIST, attempt)
+                .run_read(
+                    StoreOperation::ListDirectories,
+                    directory,
+                    AttemptSchedule::LIST,
+                    attempt,
+                )
                 .await;
             names.extend(
                 listed

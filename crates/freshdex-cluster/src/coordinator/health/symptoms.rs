@@ -12,7 +12,7 @@ use crate::catalog::NodeId;
 use crate::rpc::SegmentCounts;
 
 /// An outlier exceeds the median of the other nodes by this factor, and by a margin.
-const OUTLIER_FACTOR: f32 = 3.0;
+pub(super) const OUTLIER_FACTOR: f32 = 3.0;
 const LOSS_RATIO_MARGIN: f32 = 0.02;
 const ROUND_TRIP_MARGIN_SECONDS: f32 = 0.06;
 const PUT_MARGIN_SECONDS: f32 = 0.4;

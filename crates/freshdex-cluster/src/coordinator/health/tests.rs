@@ -262,6 +262,9 @@ fn slow_puts_are_compared_with_the_recent_past_of_the_other_nodes() {
     let mut cluster = TestCluster::new(3);
     let fault = Fault::PutLatencyMs(2000);
     cluster.run_fault(fault, &[0, 1, 2], 1);
-    assert!(cluster.run_fault(fault, &[1], 10).is_empty());
-    assert_eq!(cluster.run_fault(fault, &[1], 10), [1]);
+    for _ in 0..3 {
+        assert!(cluster.run_fault(fault, &[1], 4).is_empty());
+        assert!(cluster.run_fault(fault, &[0, 1], 1).is_empty());
+    }
+    assert_eq!(cluster.run_fault(fault, &[1], 6), [1]);
 }

@@ -48,6 +48,8 @@ pub(super) struct ShardCondition {
     pub is_owner_blocked: bool,
     /// The nodes that have lately failed to take the shard over, or to open it while its owner was blocked.
     pub excluded_nodes: Vec<NodeId>,
+    /// Those of `excluded_nodes` that do not replace an open owner.
+    pub ineligible_successors: Vec<NodeId>,
 }
 
 pub(super) struct PlacementInput<'a> {
@@ -301,7 +303,22 @@ impl Planner<'_> {
             .collect()
     }
 
-    /// Returns the usable standby that suits best as the owner: the readiest, then the least loaded.
+    /// Returns whether `standby` may become the owner. A draining one only replaces an owner that takes no writes.
+    fn can_succeed_owner(
+        &self,
+        condition: &ShardCondition,
+        placement: &Placement,
+        standby: NodeId,
+    ) -> bool {
+        let lacks_store = |node_id| self.get_severity(node_id) == Severity::WithoutStore;
+        self.input.usable_nodes.contains(&standby)
+            || (self.draining.contains(&standby)
+                && condition.open_replicas.contains(&standby)
+                && !(self.input.has_silent_member || lacks_store(standby))
+                && (condition.is_owner_blocked || placement.owner.is_none_or(lacks_store)))
+    }
+
+    /// Returns the standby that suits best as the owner: the readiest, then the least loaded.
     fn choose_successor(
         &self,
         shape: &IndexShape,
@@ -312,12 +329,14 @@ impl Planner<'_> {
             .standbys
             .iter()
             .copied()
-            .filter(|standby| self.input.usable_nodes.contains(standby));
+            .filter(|&standby| self.can_succeed_owner(condition, placement, standby));
         standbys.min_by_key(|&standby| {
             let is_serving = condition.serving_replicas.contains(&standby);
             let is_open = condition.open_replicas.contains(&standby);
             let readiness = (
                 !is_open,
+                condition.ineligible_successors.contains(&standby),
+                self.get_severity(standby).is_unhealthy(),
                 condition.excluded_nodes.contains(&standby),
                 self.get_severity(standby),
                 !is_serving,
@@ -411,8 +430,8 @@ impl Planner<'_> {
                     let is_healthier = self.get_severity(standby) < self.get_severity(owner)
                         && !self.is_departing(placement, standby)
                         && is_open;
-                    if condition.excluded_nodes.contains(&standby) {
-                        return is_readier || (is_handover && self.draining.contains(&owner));
+                    if condition.ineligible_successors.contains(&standby) {
+                        return is_readier;
                     }
                     is_handover
                         || is_readier
@@ -444,6 +463,7 @@ impl Planner<'_> {
         {
             placement.leaving.get_or_insert(owner);
         }
+        self.replace_ineligible_standby(shape, condition, placement, owner);
         let node_count = self.input.usable_nodes.len() + self.input.recent_loss_count;
         let fair_share =
             (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;

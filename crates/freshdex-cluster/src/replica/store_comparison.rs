@@ -1,0 +1,179 @@
+//! Tells a store request that is slow for this node from one that is slow for all, by having another node repeat it.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_core::Result;
+use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_wal::Store;
+use freshdex_wal::store::{RequestClass, RequestDescriptor, StoreOperation, TrackedRequest};
+use futures::FutureExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::ReplicaHost;
+use crate::catalog::NodeId;
+use crate::rpc::{Alternative, Request, RequestKind};
+
+/// A request is slow only for this node once it has taken this many times as long as on a peer.
+const OUTLIER_FACTOR: u32 = 3;
+
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The peer sends as many requests at once as this node has pending, so that its link has the same load. A single one
+/// could be prompt by chance.
+const MIN_COPY_COUNT: usize = 3;
+const MAX_COPY_COUNT: usize = 12;
+
+/// Bounds the mean traffic that one [`StoreComparison`] causes.
+const MAX_PROBE_BYTES_PER_SECOND: f64 = 4e6;
+
+/// No owner has the file epoch 0, so each one's garbage collection deletes this file.
+const PROBE_FILE_NAME: &str = "0-0-probe";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum StoreClient {
+    Control,
+    Transfer,
+}
+
+/// To any node: sends `copy_count` requests like `descriptor` at once, and replies when the store has answered all.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoreProbeRequest {
+    client: StoreClient,
+    descriptor: RequestDescriptor,
+    copy_count: usize,
+}
+
+impl StoreProbeRequest {
+    async fn send_copies(self, store: Store) {
+        let RequestDescriptor {
+            operation,
+            path,
+            size_bytes,
+        } = &self.descriptor;
+        let (store, content) = (&store, &Bytes::from(vec![0; *size_bytes]));
+        let send_copy = |copy_index| async move {
+            match operation {
+                StoreOperation::Get => drop(store.get_object(path, *size_bytes).await),
+                StoreOperation::Put => {
+                    let shard_directory = Vec::from_iter(path.split('/').take(3)).join("/");
+                    let path = format!("{shard_directory}/files/{PROBE_FILE_NAME}/{copy_index}");
+                    store.put_object(&path, content.clone()).await
+                }
+                StoreOperation::ListObjects { offset } => match offset {
+                    Some(offset) => drop(store.list_objects_after(path, offset).await),
+                    None => drop(store.list_objects(path).await),
+                },
+                StoreOperation::ListDirectories => drop(store.list_directories(path).await),
+            }
+        };
+        join_all((0..self.copy_count).map(send_copy)).await;
+    }
+}
+
+impl Request for StoreProbeRequest {
+    const KIND: RequestKind = RequestKind::StoreProbe;
+    const IS_READ_ONLY: bool = true;
+    type Reply = ();
+    type Server = ReplicaHost;
+
+    async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<()> {
+        let (store, executor) = match self.client {
+            StoreClient::Control => (&host.control_store, Executor::Control),
+            StoreClient::Transfer => (&host.transfer_store, Executor::Transfer),
+        };
+        let store = store.with_class(RequestClass::Recovery).without_tracking();
+        let (task, completion) = self.send_copies(store).remote_handle();
+        let _task = host.runtime.spawn(executor, task);
+        completion.await;
+        Ok(())
+    }
+}
+
+struct Probe {
+    request_id: u64,
+    deadline: Time,
+    /// Set if the peer has replied before `deadline`.
+    reply_time: Arc<OnceLock<Time>>,
+    _task: TaskHandle,
+}
+
+/// Compares one request at a time, with each peer in turn.
+#[derive(Default)]
+pub(super) struct StoreComparison {
+    probe: Option<Probe>,
+    probe_count: usize,
+    next_probe_time: Time,
+}
+
+impl StoreComparison {
+    /// Returns whether a peer has completed `request` far sooner. The answer is known once it is `timeout` old.
+    pub(super) fn poll_comparison(
+        &mut self,
+        host: &Arc<ReplicaHost>,
+        client: StoreClient,
+        request: TrackedRequest,
+        pending_count: usize,
+        timeout: Duration,
+    ) -> bool {
+        let now = host.runtime.get_time();
+        let age = now.saturating_sub(request.start_time);
+        self.probe.take_if(|probe| {
+            probe.request_id != request.id
+                || (probe.reply_time.get().is_none() && now > probe.deadline)
+        });
+        if let Some(probe) = &self.probe {
+            // The peer may have seen the end of a shared fault before this node's next attempt.
+            return probe
+                .reply_time
+                .get()
+                .is_some_and(|&reply_time| now > reply_time + timeout / 2 && age > timeout);
+        }
+        if age < timeout / OUTLIER_FACTOR || now < self.next_probe_time {
+            return false;
+        }
+        let Some(peer_id) = self.choose_peer(host) else {
+            return false;
+        };
+        let copy_count = pending_count.clamp(MIN_COPY_COUNT, MAX_COPY_COUNT);
+        let probe_bytes = (copy_count * request.descriptor.size_bytes) as f64;
+        self.next_probe_time =
+            now + Duration::from_secs_f64(probe_bytes / MAX_PROBE_BYTES_PER_SECOND);
+        let probe_request = StoreProbeRequest {
+            client,
+            descriptor: request.descriptor,
+            copy_count,
+        };
+        let probe_timeout = (age.max(timeout) / OUTLIER_FACTOR).min(MAX_PROBE_TIMEOUT);
+        let reply_time = Arc::new(OnceLock::new());
+        let (task_host, task_reply_time) = (host.clone(), reply_time.clone());
+        let task = host.runtime.spawn(Executor::Request, async move {
+            let call = task_host.call_node(peer_id, probe_request, Alternative::None);
+            let runtime = &task_host.runtime;
+            if let Some(Ok(())) = runtime.run_with_timeout(probe_timeout, call).await {
+                task_reply_time.get_or_init(|| runtime.get_time());
+            }
+        });
+        self.probe = Some(Probe {
+            request_id: request.id,
+            deadline: now + probe_timeout,
+            reply_time,
+            _task: task,
+        });
+        false
+    }
+
+    fn choose_peer(&mut self, host: &ReplicaHost) -> Option<NodeId> {
+        let state = host.endpoint.state.load();
+        if state.get_cluster_version() < ClusterVersion::V3 {
+            return None;
+        }
+        let mut peer_ids = Vec::from_iter(state.members.keys().copied());
+        peer_ids.retain(|node_id| *node_id != host.endpoint.member.id);
+        self.probe_count += 1;
+        Some(peer_ids[self.probe_count.checked_rem(peer_ids.len())?])
+    }
+}
