@@ -79,6 +79,68 @@ pub fn read_patch(
     read_object(schema, semantics, reader, encoder, Purpose::Patch)
 }
 
+/// Like [`read_versioned_document`], for a stored row that a script has changed. From [`SemanticsVersion::V3`] on, a row
+/// with [conflicting spellings](has_conflicting_spellings) is validated and keeps its keys.
+pub fn read_rewritten_row(
+    schema: &Schema,
+    semantics: SemanticsVersion,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
+    let start = reader.clone();
+    let json = reader.get_remainder();
+    let result = encoder
+        .push_atomically(|encoder| read_versioned_document(schema, semantics, reader, encoder));
+    if result.is_ok()
+        || semantics < SemanticsVersion::V3
+        || !has_conflicting_spellings(schema, json.as_bytes())
+    {
+        return result;
+    }
+    *reader = start;
+    let mut document = JsonValue::read_value(reader)?;
+    expand_mapped_keys(schema, &mut document, ConflictPolicy::Join, &mut Vec::new())?;
+    read_versioned_document(
+        schema,
+        semantics,
+        &mut JsonReader::new(&document.to_string()),
+        &mut MembersEncoder::new(&mut Vec::new()),
+    )?;
+    JsonReader::new(json).read_object(|reader, name| {
+        let member_id = schema.find_member(&name);
+        let push_value = |value: SourceValue<'_>| {
+            encoder.push_member(
+                member_id.map_or(MemberName::Unmapped(&name), MemberName::Mapped),
+                value,
+            );
+            Ok(())
+        };
+        match reader.peek_byte() == Some(b'[')
+            && member_id.is_some_and(|id| is_vector_member(schema, id))
+        {
+            true => read_vector(reader, &name, push_value),
+            false => read_source_value(reader, push_value),
+        }
+    })
+}
+
+/// Returns whether nesting the dotted keys of the document `json` would displace a value.
+pub fn has_conflicting_spellings(schema: &Schema, json: &[u8]) -> bool {
+    (decode_text(json).and_then(JsonValue::parse_source)).is_ok_and(|mut document| {
+        expand_mapped_keys(schema, &mut document, ConflictPolicy::Refuse, &mut Vec::new()).is_err()
+// The objects that were combined can have equal unmapped keys.
+|| JsonValue::parse_source(&document.to_string()).is_err()
+    })
+}
+
+/// What [`expand_dotted_keys`] does with two values at one path, unless both are objects.
+#[derive(Clone, Copy, PartialEq)]
+enum ConflictPolicy {
+    Refuse,
+    /// Makes an array of them.
+    Join,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Document,
@@ -109,7 +171,12 @@ fn read_object(
             *reader = start;
             let mut document = JsonValue::read_value(reader)?;
             let mut implied_objects = Vec::new();
-            if !expand_mapped_keys(schema, &mut document, &mut implied_objects)? {
+            if !expand_mapped_keys(
+                schema,
+                &mut document,
+                ConflictPolicy::Refuse,
+                &mut implied_objects,
+            )? {
                 return Err(error);
             }
             if purpose == Purpose::Patch && semantics >= SemanticsVersion::V3 {
@@ -132,6 +199,7 @@ fn read_object(
 fn expand_mapped_keys(
     schema: &Schema,
     document: &mut JsonValue<'_>,
+    policy: ConflictPolicy,
     implied_objects: &mut Vec<String>,
 ) -> Result<bool> {
     let paths: Vec<Vec<&str>> = (schema.members.iter())
@@ -150,7 +218,7 @@ fn expand_mapped_keys(
         })
         .collect();
     let paths: Vec<_> = paths.iter().map(Vec::as_slice).collect();
-    expand_dotted_keys(document, &paths, implied_objects)
+    expand_dotted_keys(document, &paths, policy, implied_objects)
 }
 
 fn read_members(
@@ -226,7 +294,12 @@ pub fn encode_unchecked_document(
     // Only `V3` indexes a top-level dotted key. Before it, the keys are nested unless they conflict with other members.
     let is_expanded = semantics < SemanticsVersion::V3
         && has_dotted_key
-        && expand_mapped_keys(schema, &mut document, &mut Vec::new()) == Ok(true);
+        && expand_mapped_keys(
+            schema,
+            &mut document,
+            ConflictPolicy::Refuse,
+            &mut Vec::new(),
+        ) == Ok(true);
     let expanded_json = is_expanded.then(|| document.to_string());
     JsonReader::new(expanded_json.as_deref().unwrap_or(json)).read_object(|reader, name| {
         check_member_name(&name)?;
@@ -329,13 +402,16 @@ fn read_vector(
 fn expand_dotted_keys(
     value: &mut JsonValue<'_>,
     paths: &[&[&str]],
+    policy: ConflictPolicy,
     implied_objects: &mut Vec<String>,
 ) -> Result<bool> {
     let members = match value {
-        JsonValue::Object(members) if !paths.is_empty() => members,
+        JsonValue::Object(members) if !paths.is_empty() || policy == ConflictPolicy::Join => {
+            members
+        }
         JsonValue::Array(elements) => {
             return elements.iter_mut().try_fold(false, |found, element| {
-                Ok(found | expand_dotted_keys(element, paths, &mut Vec::new())?)
+                Ok(found | expand_dotted_keys(element, paths, policy, &mut Vec::new())?)
             });
         }
         _ => return Ok(false),
@@ -370,12 +446,18 @@ fn expand_dotted_keys(
             (Some((_, JsonValue::Object(existing))), JsonValue::Object(added)) => {
                 existing.extend(added)
             }
+            (Some((_, JsonValue::Array(elements))), value) if policy == ConflictPolicy::Join => {
+                elements.push(value)
+            }
+            (Some((_, existing)), value) if policy == ConflictPolicy::Join => {
+                *existing = JsonValue::Array(vec![std::mem::take(existing), value])
+            }
             (Some(_), _) => return Err(create_duplicate_key_error(&key)),
         }
     }
     for (key, value) in &mut expanded {
         let mut children = Vec::new();
-        has_dotted_key |= expand_dotted_keys(value, &list_children(key), &mut children)?;
+        has_dotted_key |= expand_dotted_keys(value, &list_children(key), policy, &mut children)?;
         implied_objects.extend(children.iter().map(|child| format!("{key}.{child}")));
         implied_objects.extend((!explicit_keys.contains(key)).then(|| key.to_string()));
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
 use crate::interpreter::Run;
+use crate::spellings::Object;
 use crate::value::{ScriptResult, Value, create_argument_error};
 
 /// The index of a map in the heap, or `None` for [`Value::Source`], and a key.
@@ -19,6 +20,8 @@ pub(crate) struct DottedKeys<'a> {
     object_paths: BTreeMap<usize, &'a str>,
     /// The entries of mapped objects that the script has assigned, with their values before that.
     original_values: BTreeMap<EntryId<'a>, Option<Value<'a>>>,
+    /// The entries that `putAll` has copied from a stored object, with the path of that.
+    copied_keys: BTreeMap<EntryId<'a>, &'a str>,
     /// The dotted keys that the script has set or removed.
     changed_keys: BTreeSet<EntryId<'a>>,
     /// Each key that was read below an array, with the list that it gave and that list's initial elements.
@@ -57,10 +60,31 @@ impl<'a> Run<'_, 'a> {
         self.dotted_keys.object_paths.insert(index, path);
         let separator = if path.is_empty() { "" } else { "." };
         for (key, child) in self.heap.maps[index].content.clone() {
+            self.heap.has_stored_dotted_key |= self.is_dotted_key(path, key);
             if matches!(child, Value::Map(_) | Value::List(_)) {
                 self.register_objects(&[path, separator, key].concat(), child);
             }
         }
+    }
+
+    /// Returns whether `key` of the object at `path` starts with a mapped object and a dot.
+    pub fn is_dotted_key(&self, path: &str, key: &str) -> bool {
+        self.heap.has_version_3()
+            && (key.split_once('.'))
+                .is_some_and(|(name, _)| self.find_child_path(path, name).is_some())
+    }
+
+    /// Returns the path of the stored object that the entry `key` of `map` is from, unless the script has assigned it.
+    pub fn find_stored_path(&self, map: Value<'a>, key: &'a str) -> Option<&'a str> {
+        let entry_id = create_entry_id(map, key);
+        let is_assigned = self.dotted_keys.original_values.contains_key(&entry_id);
+        (self.dotted_keys.copied_keys.get(&entry_id).copied())
+            .or(self.find_object_path(map).filter(|_| !is_assigned))
+    }
+
+    /// Is called after `putAll` has set `key` of `map` to an entry of the stored object at `path`.
+    pub fn track_copy(&mut self, map: Value<'a>, key: &'a str, path: &'a str) {
+        (self.dotted_keys.copied_keys).insert(create_entry_id(map, key), path);
     }
 
     fn find_object_path(&self, map: Value<'a>) -> Option<&'a str> {
@@ -76,16 +100,47 @@ impl<'a> Run<'_, 'a> {
         else {
             return Ok(None);
         };
-        let names: Vec<_> = path.split_terminator('.').chain([parent]).collect();
+        let has_field = self.has_input(path, parent, |suffix| !suffix.is_empty())?;
+        Ok(has_field.then_some((parent, remainder)))
+    }
+
+    /// Returns whether the path of a field consists of `path`, `key` and a suffix that passes `is_suffix`.
+    pub fn has_input(
+        &self,
+        path: &str,
+        key: &str,
+        is_suffix: fn(&[String]) -> bool,
+    ) -> ScriptResult<bool> {
+        let names: Vec<_> = path.split_terminator('.').chain(key.split('.')).collect();
         let Some(member_id) = self.schema.find_member(names[0]) else {
-            return Ok(None);
+            return Ok(false);
         };
         let inputs = &self.schema.members[usize::from(member_id)].inputs;
         self.heap.count_work(inputs.len())?;
-        let has_field = (inputs.iter()).any(|input| {
-            input.path.len() >= names.len() && input.path[..names.len() - 1] == names[1..]
-        });
-        Ok(has_field.then_some((parent, remainder)))
+        Ok((inputs
+            .iter()
+            .filter_map(|input| input.path.split_at_checked(names.len() - 1)))
+        .any(|(prefix, suffix)| *prefix == names[1..] && is_suffix(suffix)))
+    }
+
+    /// Returns each prefix of `key` that names an object with fields below `path`, with its path and the remainder.
+    pub fn list_splits(
+        &self,
+        path: &str,
+        key: &'a str,
+    ) -> ScriptResult<Vec<(&'a str, &'a str, &'a str)>> {
+        let mut splits = Vec::new();
+        for (offset, _) in key.match_indices('.') {
+            let name = &key[..offset];
+            self.heap.count_work(offset)?;
+            match self.find_child_path(path, name) {
+                Some(child_path) if self.has_input(path, name, |suffix| !suffix.is_empty())? => {
+                    splits.push((name, child_path, &key[offset + 1..]))
+                }
+                _ => break,
+            }
+        }
+        Ok(splits)
     }
 
     /// Returns the value of a `key` that `map` has only in its nested form. Below an array, that is a new list of its objects' values.
@@ -98,9 +153,24 @@ impl<'a> Run<'_, 'a> {
             .dotted_keys
             .changed_keys
             .contains(&create_entry_id(map, key));
-        let Some((name, remainder)) = self.split_key(map, key)?.filter(|_| !is_changed) else {
+        let Some(path) = self.find_object_path(map).filter(|_| !is_changed) else {
             return Ok(None);
         };
+        for (name, _, remainder) in self.list_splits(path, key)? {
+            if let Some(value) = self.find_nested_value(map, key, (name, remainder))? {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the value of `key` within the entry `name` of `map`.
+    fn find_nested_value(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        (name, remainder): (&'a str, &'a str),
+    ) -> ScriptResult<Option<Value<'a>>> {
         let parent = match self
             .dotted_keys
             .original_values
@@ -114,7 +184,9 @@ impl<'a> Run<'_, 'a> {
             Some(list @ Value::List(_)) => {
                 let mut values = Vec::new();
                 let mut has_key = false;
-                for object in self.list_stored_objects(list)? {
+                let mut objects = self.list_maps(list)?;
+                objects.retain(|&object| self.find_object_path(object).is_some());
+                for object in objects {
                     let value = self.find_entry(object, Value::String(remainder))?;
                     has_key |= value.is_some();
                     let elements = match &value {
@@ -135,10 +207,10 @@ impl<'a> Run<'_, 'a> {
         }
     }
 
-    /// Returns the mapped objects of `list` and of its nested lists, without those that the script has created.
-    fn list_stored_objects(&self, list: Value<'a>) -> ScriptResult<Vec<Value<'a>>> {
+    /// Returns `value` if it is a map, or else the maps of its nested lists.
+    pub fn list_maps(&self, value: Value<'a>) -> ScriptResult<Vec<Value<'a>>> {
         let mut objects = Vec::new();
-        let mut values = vec![list];
+        let mut values = vec![value];
         while let Some(value) = values.pop() {
             match value {
                 Value::List(index) => {
@@ -146,7 +218,7 @@ impl<'a> Run<'_, 'a> {
                     self.heap.count_work(elements.len() * ELEMENT_WORK_BYTES)?;
                     values.extend(elements.iter().rev());
                 }
-                Value::Map(_) if self.find_object_path(value).is_some() => objects.push(value),
+                Value::Map(_) => objects.push(value),
                 _ => {}
             }
         }
@@ -160,17 +232,18 @@ impl<'a> Run<'_, 'a> {
         key: &'a str,
         value: Option<Value<'a>>,
     ) -> ScriptResult<()> {
+        let entry_id = create_entry_id(map, key);
+        self.dotted_keys.copied_keys.remove(&entry_id);
         let Some(path) = self.find_object_path(map) else {
             return Ok(());
         };
-        let entry_id = create_entry_id(map, key);
-        if self.split_key(map, key)?.is_some() {
+        let is_dotted = self.split_key(map, key)?.is_some();
+        if is_dotted || !path.is_empty() || self.schema.objects.contains_key(key) {
+            let original = self.find_literal_key(map, key)?;
             // A row that precedes the mapping of the object has the key itself.
-            if self.find_literal_key(map, key)?.is_none() {
+            if is_dotted && original.is_none() {
                 self.dotted_keys.changed_keys.insert(entry_id);
             }
-        } else if !path.is_empty() || self.schema.objects.contains_key(key) {
-            let original = self.find_literal_key(map, key)?;
             let is_same_map = matches!(value, Some(Value::Map(_))) && value == original;
             if value.is_some() && !is_same_map {
                 self.dotted_keys
@@ -204,13 +277,21 @@ impl<'a> Run<'_, 'a> {
                     .entry(key)
                     .and_modify(|member| member.value = None);
             }
+            let Some(value) = value else {
+                let path = self.find_object_path(map).unwrap_or_default();
+                self.remove_stored_values(Object { map, path }, key)?;
+                continue;
+            };
             if !self.store_nested_key(map, key, value, false)? && !self.is_prediction {
                 return Err(create_argument_error(format!(
                     "dotted key [{key:.100}] conflicts with a value in its nested form"
                 )));
             }
         }
-        Ok(())
+        match self.heap.has_stored_dotted_key {
+            true => self.remove_replaced_values(),
+            false => Ok(()),
+        }
     }
 
     /// `is_assigned` tells whether the script has assigned `map` or a parent of it. Returns false for a conflict.
@@ -218,7 +299,7 @@ impl<'a> Run<'_, 'a> {
         &mut self,
         map: Value<'a>,
         key: &'a str,
-        value: Option<Value<'a>>,
+        value: Value<'a>,
         is_assigned: bool,
     ) -> ScriptResult<bool> {
         let parts = self.split_key(map, key)?;
@@ -228,43 +309,24 @@ impl<'a> Run<'_, 'a> {
                 .dotted_keys
                 .original_values
                 .contains_key(&create_entry_id(map, name));
-        let new_value = match (parts, self.find_literal_key(map, name)?, value) {
-            (Some((_, remainder)), Some(Value::Map(child)), _) => {
-                let is_stored =
-                    self.store_nested_key(Value::Map(child), remainder, value, is_assigned)?;
-                if is_assigned || !self.heap.maps[child].content.is_empty() {
-                    return Ok(is_stored);
-                }
-                None
+        let new_value = match (parts, self.find_literal_key(map, name)?) {
+            (Some((_, remainder)), Some(child @ Value::Map(_))) => {
+                return self.store_nested_key(child, remainder, value, is_assigned);
             }
-            (Some((_, remainder)), Some(list @ Value::List(_)), None) => {
-                for object in self.list_stored_objects(list)? {
-                    let entry_id = create_entry_id(object, remainder);
-                    if is_assigned
-                        || self.dotted_keys.changed_keys.contains(&entry_id)
-                        || self.find_entry(object, Value::String(remainder))?.is_none()
-                    {
-                        continue;
-                    }
-                    // An object that precedes the mapping has the dotted key itself.
-                    if self.split_key(object, remainder)?.is_some() {
-                        self.store_literal_key(object, remainder, None)?;
-                    }
-                    self.store_nested_key(object, remainder, None, false)?;
-                }
-                return Ok(true);
-            }
-            (Some((_, remainder)), None | Some(Value::Null), Some(value)) => {
+            (Some((_, remainder)), None | Some(Value::Null)) => {
                 let entries = Entries::from_iter([(remainder, value)]);
-                Some(self.heap.create_map(entries, Origin::Script))
+                self.heap.create_map(entries, Origin::Script)
             }
-            (Some(_), _, _) => return Ok(value.is_none()),
-            (None, Some(existing), _) if is_assigned => {
-                return Ok(value.is_none_or(|value| value == existing));
+            (Some(_), _) => return Ok(false),
+            (None, Some(existing)) if is_assigned => return Ok(value == existing),
+            (None, original) => {
+                let entry_id = create_entry_id(map, name);
+                self.dotted_keys.copied_keys.remove(&entry_id);
+                self.dotted_keys.original_values.insert(entry_id, original);
+                value
             }
-            (None, _, _) => value,
         };
-        self.store_literal_key(map, name, new_value)?;
+        self.store_literal_key(map, name, Some(new_value))?;
         Ok(true)
     }
 }

@@ -42,6 +42,8 @@ pub struct Heap<'a> {
     pub work_bytes: Cell<usize>,
     /// Whether the run has needed all members of [`Value::Source`] at once.
     pub needs_whole_source: Cell<bool>,
+    /// Whether the run has found a dotted key of a mapped object in its row.
+    pub has_stored_dotted_key: bool,
     semantics: SemanticsVersion,
     /// The JSON text of each imported string in which U+FFFD may stand for half of a surrogate pair, by its address.
     original_texts: BTreeMap<usize, &'a str>,
@@ -73,6 +75,7 @@ impl<'a> Heap<'a> {
             maps: Vec::new(),
             work_bytes: Cell::new(0),
             needs_whole_source: Cell::new(false),
+            has_stored_dotted_key: false,
             semantics,
             original_texts: BTreeMap::new(),
             pending_texts: VecDeque::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bumpalo::Bump;
+use freshdex_core::document::has_conflicting_spellings;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::operation::{ScriptError, SemanticsVersion, SourceValue};
 use freshdex_core::value::is_object;
@@ -69,6 +70,12 @@ impl<'a> Interpreter<'a> {
         self.heap.has_version_3() && self.heap.needs_whole_source.get()
     }
 
+    /// Returns whether [`Self::run_on_members`] has found a stored dotted key. Its result must then be replaced by that
+    /// of [`Self::run_on_source`].
+    pub fn has_found_dotted_key(&self) -> bool {
+        self.heap.has_stored_dotted_key
+    }
+
     /// Runs the script again with `ctx._source` as an ordinary map. The work of both runs is added.
     pub fn repeat_on_whole_source(
         &mut self,
@@ -91,7 +98,8 @@ impl<'a> Interpreter<'a> {
         effect
     }
 
-    /// Reads only the members that the script names. See [`Self::needs_whole_source`].
+    /// Reads only the members that the script names, in a row without a top-level dotted key of a mapped object.
+    /// See [`Self::needs_whole_source`].
     pub fn run_on_members(
         &mut self,
         row: RowMetadata<'a>,
@@ -103,7 +111,7 @@ impl<'a> Interpreter<'a> {
         run.create_effect()
     }
 
-    /// Like [`Self::run_on_members`], for a source that is a JSON object.
+    /// Like [`Self::run_on_members`], for any source that is a JSON object.
     pub fn run_on_source(
         &mut self,
         row: RowMetadata<'a>,
@@ -120,11 +128,32 @@ impl<'a> Interpreter<'a> {
             Ok::<(), Error>(())
         });
         result.map_err(|error| create_argument_error(error.message))?;
-        let effect = self.run_on_members(row, &mut |name| members.get(name).copied());
+        let code = self.call.code;
+        let read_member = &mut |name| members.get(name).copied();
+        let effect = self.start_run(row, read_member).and_then(|mut run| {
+            run.heap.has_stored_dotted_key = members.keys().any(|name| run.is_dotted_key("", name));
+            run.execute_code(code)?;
+            run.create_effect()
+        });
         if self.needs_whole_source() {
             return self.repeat_on_whole_source(row, source_json);
         }
-        effect
+        let mut effect = effect?;
+        if let Removal::Merged(names) = &effect.removal
+            && self.has_found_dotted_key()
+            && (names.iter().filter_map(|name| name.split('.').next()))
+                .any(|name| self.schema.objects.contains_key(name))
+        {
+            // A patch has the unchanged values of its members too, and would replace their other spellings.
+            let new_json = (effect.create_source(source_json))
+                .map_err(|error| create_argument_error(error.message))?;
+            let sources = [source_json.as_bytes(), &new_json];
+            (self.heap.work_bytes).update(|total| total + source_json.len() + new_json.len());
+            if (sources.iter()).any(|json| has_conflicting_spellings(self.schema, json)) {
+                effect.removal = Removal::Members(names.clone());
+            }
+        }
+        Ok(effect)
     }
 
     pub(crate) fn start_run<'run>(
@@ -135,6 +164,7 @@ impl<'a> Interpreter<'a> {
         let heap = &mut self.heap;
         heap.work_bytes.set(0);
         heap.needs_whole_source.set(false);
+        heap.has_stored_dotted_key = false;
         heap.lists
             .truncate(self.params.map_or(0, |params| params.list_count));
         heap.maps

@@ -18,6 +18,7 @@ mod interpreter;
 mod methods;
 mod parser;
 mod prediction;
+mod spellings;
 mod static_types;
 mod syntax;
 mod value;

@@ -310,7 +310,11 @@ impl<'a> Run<'_, 'a> {
                 };
                 for (key, value) in self.heap.maps[other].content.clone() {
                     self.heap.count_work(ELEMENT_WORK_BYTES)?;
+                    let stored_path = self.find_stored_path(Value::Map(other), key);
                     self.set_element(map, Value::String(key), value)?;
+                    if let Some(path) = stored_path {
+                        self.track_copy(map, key, path);
+                    }
                 }
             }
             (Method::Remove, Value::Map(_) | Value::Source) => {

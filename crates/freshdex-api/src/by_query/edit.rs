@@ -38,8 +38,9 @@ impl Edit {
     }
 
     pub fn create_metadata(&self) -> ActionMetadata<'_> {
-        ActionMetadata::new(self.action, Some(self.key.as_str().into()))
-            .with_sequence_number(self.sequence_number)
+        let mut metadata = ActionMetadata::new(self.action, Some(self.key.as_str().into()));
+        metadata.is_rewritten_row = true;
+        metadata.with_sequence_number(self.sequence_number)
     }
 }
 

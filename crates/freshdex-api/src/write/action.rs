@@ -42,6 +42,8 @@ pub struct ActionMetadata<'a> {
     pub allows_oversized_source: bool,
     /// See [`UNCHECKED_PARAMETER`].
     pub is_unchecked: bool,
+    /// Whether the source is a stored row after a script.
+    pub is_rewritten_row: bool,
     /// The part of `_source` that the response to an update has.
     pub source_filter: Option<Box<SourceFilter>>,
     /// `doc_as_upsert` of the URL.
@@ -79,6 +81,7 @@ impl<'a> ActionMetadata<'a> {
             error: None,
             allows_oversized_source: false,
             is_unchecked: false,
+            is_rewritten_row: false,
             source_filter: None,
             is_patch_upserted: false,
             has_body_condition: false,

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshdex_core::document::{
-    check_document_size, encode_unchecked_document, read_versioned_document,
+    check_document_size, encode_unchecked_document, read_rewritten_row, read_versioned_document,
 };
 use freshdex_core::json::{JsonError, JsonReader};
 use freshdex_core::mapping::parse_index_definition;
@@ -332,7 +332,10 @@ fn encode_item(
             return encode_unchecked_document(schema, semantics, source, encoder);
         }
         let mut reader = JsonReader::new(source);
-        read_versioned_document(schema, semantics, &mut reader, encoder)?;
+        match metadata.is_rewritten_row {
+            true => read_rewritten_row(schema, semantics, &mut reader, encoder)?,
+            false => read_versioned_document(schema, semantics, &mut reader, encoder)?,
+        }
         Ok(reader.expect_end()?)
     })
     .map_err(SourceError::from_invalid_document)

@@ -1,7 +1,7 @@
 //! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
 
 use freshdex_core::document::{
-    check_document_size, encode_document, read_patch, read_versioned_document,
+    check_document_size, encode_document, read_patch, read_rewritten_row, read_versioned_document,
 };
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
@@ -192,7 +192,7 @@ pub fn validate_document(
     semantics: SemanticsVersion,
     json: &str,
 ) -> Result<(), Error> {
-    read_versioned_document(
+    read_rewritten_row(
         schema,
         semantics,
         &mut JsonReader::new(json),

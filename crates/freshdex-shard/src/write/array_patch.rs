@@ -10,6 +10,7 @@ use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
 use super::dotted_keys::MappedObjects;
+use super::source::measure_value;
 use super::stored_row::StoredRow;
 use super::upgrade::MemberMap;
 use crate::stored::Node;
@@ -112,28 +113,43 @@ impl<'a> ArrayPatcher<'a, '_> {
         patch: &Node<'a>,
         path: &str,
     ) -> Result<bool> {
-        let start_offset = output.len();
-        if reader.peek_byte() == Some(b'[') {
-            let mut has_object = false;
-            output.push(b'[');
-            reader.read_array(|reader| {
-                output.extend((output.len() > start_offset + 1).then_some(b','));
-                (self.write_patched_value(output, reader, patch, path))
-                    .map(|is_found| has_object |= is_found)
-            })?;
-            output.push(b']');
-            return Ok(has_object);
-        }
-        let mut node = Node::read_value(reader, SemanticsVersion::V3, self.arena)?;
-        let is_object = matches!(node, Node::Object(_));
-        if is_object && self.written_bytes <= MAX_WRITTEN_BYTES {
-            self.has_nested_key |= self.objects.prepare_element(path, &mut node, patch);
-            let mut patch = patch.clone();
-            self.rewrite_patch(&mut patch, &node, path)?;
-            node.merge_patch(patch);
-        }
-        write_source_json(output, node.to_value(self.arena));
-        self.written_bytes += output.len() - start_offset;
-        Ok(is_object)
+        let mut has_object = false;
+        rewrite_elements(output, reader, self.arena, &mut |mut node| {
+            let is_object = matches!(node, Node::Object(_));
+            if is_object && self.written_bytes <= MAX_WRITTEN_BYTES {
+                self.has_nested_key |= self
+                    .objects
+                    .prepare_element(path, &mut node, patch, self.arena)?;
+                let mut patch = patch.clone();
+                self.rewrite_patch(&mut patch, &node, path)?;
+                node.merge_patch(patch);
+            }
+            has_object |= is_object;
+            let value = node.to_value(self.arena);
+            self.written_bytes += measure_value(value);
+            Ok(value)
+        })?;
+        Ok(has_object)
     }
+}
+
+/// Copies the next value of `reader`, with each element of its nested arrays replaced by the result of `rewrite`.
+pub fn rewrite_elements<'a>(
+    output: &mut Vec<u8>,
+    reader: &mut JsonReader<'a>,
+    arena: &'a Bump,
+    rewrite: &mut dyn FnMut(Node<'a>) -> Result<SourceValue<'a>>,
+) -> Result<()> {
+    if reader.peek_byte() != Some(b'[') {
+        let element = Node::read_value(reader, SemanticsVersion::V3, arena)?;
+        return rewrite(element).map(|value| write_source_json(output, value));
+    }
+    output.push(b'[');
+    let start_offset = output.len();
+    reader.read_array(|reader| {
+        output.extend((output.len() > start_offset).then_some(b','));
+        rewrite_elements(output, reader, arena, rewrite)
+    })?;
+    output.push(b']');
+    Ok(())
 }

@@ -6,12 +6,14 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use freshdex_core::json::JsonValue;
+use bumpalo::Bump;
+use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::value::is_object;
 use freshdex_core::{Result, Schema};
 
+use super::array_patch::{is_array, rewrite_elements};
 use super::change::RowChange;
 use super::stored_row::StoredRow;
 use super::upgrade::{MemberMap, find_mapped_member};
@@ -36,15 +38,21 @@ impl<'s> MappedObjects<'s> {
 
     /// Nests the dotted keys of an array's `element` at `path`, which starts with the member's name, and removes those
     /// that `patch` replaces. Returns whether a key has moved.
-    pub fn prepare_element(&self, path: &str, element: &mut Node<'_>, patch: &Node<'_>) -> bool {
+    pub fn prepare_element<'a>(
+        &self,
+        path: &str,
+        element: &mut Node<'a>,
+        patch: &Node<'_>,
+        arena: &'a Bump,
+    ) -> Result<bool> {
         let objects = (path.split('.').skip(1)).try_fold(self, |objects, key| objects.0.get(key));
         let (Some(objects), Node::Object(members), Node::Object(patch)) = (objects, element, patch)
         else {
-            return false;
+            return Ok(false);
         };
         let has_moved = objects.nest_keys(members);
-        objects.remove_patched_keys(members, patch);
-        has_moved
+        objects.remove_patched_keys(members, patch, arena)?;
+        Ok(has_moved)
     }
 
     /// Returns the mapped object that a dotted `key` starts with, and the remainder.
@@ -90,49 +98,108 @@ impl<'s> MappedObjects<'s> {
     }
 
     /// Removes the values of dotted keys that `patch` replaces. Returns whether there was one.
-    fn remove_patched_keys(&self, members: &mut NodeMembers<'_>, patch: &NodeMembers<'_>) -> bool {
-        let mut has_removed =
-            remove_patched_values(members, patch, &|key| self.split_key(key).is_some());
+    fn remove_patched_keys<'a>(
+        &self,
+        members: &mut NodeMembers<'a>,
+        patch: &NodeMembers<'_>,
+        arena: &'a Bump,
+    ) -> Result<bool> {
+        let mut has_removed = remove_patched_values(
+            members,
+            (patch, self),
+            &|key| self.split_key(key).is_some(),
+            arena,
+        )?;
         for (&key, objects) in &self.0 {
             if let (Some(Node::Object(children)), Some(Node::Object(patch))) =
                 (members.get_mut(key), patch.get(key))
             {
-                has_removed |= objects.remove_patched_keys(children, patch);
+                has_removed |= objects.remove_patched_keys(children, patch, arena)?;
             }
         }
-        has_removed
+        Ok(has_removed)
     }
 }
 
-/// Returns the node of `patch` at the path `key`, or the leaf that replaces an object above it.
-fn find_patch<'n, 'a>(patch: &'n NodeMembers<'a>, key: &str) -> Option<&'n Node<'a>> {
-    patch.get(key).or_else(|| {
-        let (parent, child) = key.split_once('.')?;
-        let node = patch.get(parent)?;
-        node.get_members()
-            .map_or(Some(node), |patch| find_patch(patch, child))
+static NO_OBJECTS: MappedObjects<'static> = MappedObjects(BTreeMap::new());
+
+/// An object of a patch, with the mapped objects within it.
+type PatchObject<'n, 'a> = (&'n NodeMembers<'a>, &'n MappedObjects<'n>);
+
+/// Returns the node of `patch` at the path `key`, or the leaf that replaces an object above it, with the mapped objects
+/// within that node. A dot only separates the name of a mapped object.
+fn find_patch<'n, 'a>(
+    (patch, objects): PatchObject<'n, 'a>,
+    key: &str,
+) -> Option<(&'n Node<'a>, &'n MappedObjects<'n>)> {
+    let find_child = |key| Some((patch.get(key)?, objects.0.get(key).unwrap_or(&NO_OBJECTS)));
+    find_child(key).or_else(|| {
+        let (parent, child) = objects.split_key(key)?;
+        let (node, objects) = find_child(parent)?;
+        node.get_members().map_or(Some((node, objects)), |patch| {
+            find_patch((patch, objects), child)
+        })
     })
 }
 
 /// Removes what `patch` replaces from the `members` whose key passes `is_selected`. Returns whether there was any.
-fn remove_patched_values(
-    members: &mut NodeMembers<'_>,
-    patch: &NodeMembers<'_>,
+fn remove_patched_values<'a>(
+    members: &mut NodeMembers<'a>,
+    patch: PatchObject<'_, '_>,
     is_selected: &dyn Fn(&str) -> bool,
-) -> bool {
-    let old_count = members.len();
+    arena: &'a Bump,
+) -> Result<bool> {
     let mut has_removed = false;
-    members.retain(|key, node| {
-        !is_selected(key)
-            || match (node, find_patch(patch, key)) {
-                (Node::Object(children), Some(Node::Object(patch))) => {
-                    has_removed |= remove_patched_values(children, patch, &|_| true);
-                    !children.is_empty()
-                }
-                (_, patch) => patch.is_none(),
+    for (key, mut node) in std::mem::take(members) {
+        let is_kept = match find_patch(patch, &key).filter(|_| is_selected(&key)) {
+            None => true,
+            Some((Node::Object(patch), objects)) => {
+                let has_changed = remove_nested_values(&mut node, (patch, objects), arena)?;
+                has_removed |= has_changed == Some(true);
+                has_changed.is_some()
+                    && node
+                        .get_members()
+                        .is_none_or(|children| !children.is_empty())
             }
-    });
-    has_removed || members.len() < old_count
+            Some(_) => false,
+        };
+        has_removed |= !is_kept;
+        members.extend(is_kept.then_some((key, node)));
+    }
+    Ok(has_removed)
+}
+
+/// Removes what `patch` replaces from an object, or from each object of an array. Returns whether there was any, or
+/// `None` if `node` has no object.
+fn remove_nested_values<'a>(
+    node: &mut Node<'a>,
+    patch: PatchObject<'_, '_>,
+    arena: &'a Bump,
+) -> Result<Option<bool>> {
+    match node {
+        Node::Object(children) => {
+            remove_patched_values(children, patch, &|_| true, arena).map(Some)
+        }
+        &mut Node::Leaf(value @ SourceValue::Json(json)) if is_array(value) => {
+            let mut has_removed = None;
+            let mut output = Vec::new();
+            rewrite_elements(
+                &mut output,
+                &mut JsonReader::new(json),
+                arena,
+                &mut |mut element| {
+                    has_removed =
+                        has_removed.max(remove_nested_values(&mut element, patch, arena)?);
+                    Ok(element.to_value(arena))
+                },
+            )?;
+            if has_removed == Some(true) {
+                *node = Node::Leaf(SourceValue::Json(arena.alloc_str(decode_text(&output)?)));
+            }
+            Ok(has_removed)
+        }
+        _ => Ok(None),
+    }
 }
 
 impl<'a> StoredRow<'a, '_> {
@@ -183,7 +250,7 @@ impl<'a> StoredRow<'a, '_> {
             };
             let key = self.get_member_key(MemberName::Mapped(member_id));
             let patch = NodeMembers::from_iter([(key.into(), self.parse_value(value)?)]);
-            Ok(objects.remove_patched_keys(root, &patch))
+            objects.remove_patched_keys(root, &patch, self.arena)
         })
     }
 

@@ -4,20 +4,22 @@
 //! client's and then applied. Reading a row counts towards the amplification limit, which so bounds a batch's time.
 
 use bumpalo::Bump;
-use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_versioned_document};
+use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_rewritten_row, read_versioned_document};
 use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::operation::{
     Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationKind,
-    OperationResult, OperationStatus, ResultDetail, SemanticsVersion, SourceValue,
+    OperationResult, OperationStatus, ResultDetail, ScriptError, SemanticsVersion, SourceValue,
 };
 use freshdex_core::search::SourceFilter;
 use freshdex_core::{Error, Result, Schema};
-use freshdex_script::{Interpreter, RowMetadata, ScriptCall};
+use freshdex_script::{Effect, Interpreter, RowMetadata, ScriptCall};
 
 use super::condition::{KeyState, decide_operation};
 use super::stored_row::StoredRow;
+use super::upgrade::find_mapped_member;
 use super::window::{BatchItem, decode_members};
 use super::{Batch, BatchContext, ShardWriter};
+use crate::layout::UNMAPPED_FAMILY;
 use crate::read::SourceMember;
 use crate::stored::Delta;
 
@@ -42,6 +44,8 @@ struct CurrentRow<'a, 'view> {
     delta: Delta<'a>,
     state: KeyState,
     semantics: SemanticsVersion,
+    /// Whether the row has not changed since the shard's schema last grew.
+    precedes_schema: bool,
     /// The bytes that were processed, other than those of the groups.
     work_bytes: usize,
 }
@@ -157,6 +161,7 @@ impl ShardWriter {
             delta: Delta::decode_payload(delta_payload, arena)?,
             state,
             semantics: item.operation.semantics,
+            precedes_schema: matches!(state, KeyState::Exists { sequence_number, .. } if sequence_number <= self.schema.unmapped_through),
             work_bytes: delta_payload.len(),
         })
     }
@@ -235,11 +240,35 @@ impl<'a> CurrentRow<'a, '_> {
         resolution
     }
 
-    fn resolve_update(
+    /// Returns whether a top-level key of the row may be a dotted key of a mapped object.
+    fn may_have_dotted_member(&mut self) -> Result<bool> {
+        let schema = self.get_schema();
+        let is_dotted = |name| matches!(find_mapped_member(schema, name), Some((_, Some(_))));
+        Ok(self.stored.keeps_dotted_keys()?
+            || self.precedes_schema
+                && (self.delta.members.keys().copied().any(is_dotted)
+                    || (self.stored.read_group(UNMAPPED_FAMILY)?.members.iter())
+                        .any(|member| is_dotted(member.0))))
+    }
+
+    fn run_on_source(
         &mut self,
         interpreter: &mut Interpreter<'a>,
         metadata: RowMetadata<'a>,
-    ) -> Result<Resolution> {
+    ) -> Result<Result<Effect<'a>, ScriptError>> {
+        self.work_bytes += interpreter.get_work_bytes();
+        let source_json = self.read_source(&SourceFilter::default())?;
+        Ok(interpreter.run_on_source(metadata, self.stored.arena.alloc_str(&source_json)))
+    }
+
+    fn run_script(
+        &mut self,
+        interpreter: &mut Interpreter<'a>,
+        metadata: RowMetadata<'a>,
+    ) -> Result<Result<Effect<'a>, ScriptError>> {
+        if self.semantics >= SemanticsVersion::V3 && self.may_have_dotted_member()? {
+            return self.run_on_source(interpreter, metadata);
+        }
         let mut read_error = None;
         let mut effect = interpreter.run_on_members(metadata, &mut |name| {
             self.read_member(name).unwrap_or_else(|error| {
@@ -251,11 +280,20 @@ impl<'a> CurrentRow<'a, '_> {
             let source_json = self.read_source(&SourceFilter::default())?;
             effect = interpreter
                 .repeat_on_whole_source(metadata, self.stored.arena.alloc_str(&source_json));
+        } else if interpreter.has_found_dotted_key() {
+            effect = self.run_on_source(interpreter, metadata)?;
         }
-        let effect = match (read_error, effect) {
-            (Some(error), _) => return Err(error),
-            (None, Err(error)) => return Ok(Resolution::Failed(ResultDetail::ScriptError(error))),
-            (None, Ok(effect)) => effect,
+        read_error.map_or(Ok(effect), Err)
+    }
+
+    fn resolve_update(
+        &mut self,
+        interpreter: &mut Interpreter<'a>,
+        metadata: RowMetadata<'a>,
+    ) -> Result<Resolution> {
+        let effect = match self.run_script(interpreter, metadata)? {
+            Err(error) => return Ok(Resolution::Failed(ResultDetail::ScriptError(error))),
+            Ok(effect) => effect,
         };
         Ok(match effect.operation {
             "index" if effect.is_patch() => {
@@ -310,8 +348,12 @@ impl<'a> CurrentRow<'a, '_> {
         }
         let mut encoded_members = Vec::with_capacity(json.len() + 32);
         let encoder = &mut MembersEncoder::new(&mut encoded_members);
+        let read_members = match kind {
+            OperationKind::Index => read_rewritten_row,
+            _ => read_versioned_document,
+        };
         let encode = |text| {
-            read_versioned_document(
+            read_members(
                 self.get_schema(),
                 self.semantics,
                 &mut JsonReader::new(text),

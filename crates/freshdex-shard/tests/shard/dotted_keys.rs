@@ -159,7 +159,7 @@ fn both_spellings_stay_and_match_until_their_field_is_patched() {
 }
 
 /// Returns the status of each of `patches`, which form one batch.
-fn apply_patches(shard: &mut TestShard, patches: &[Value]) -> Vec<OperationStatus> {
+pub fn apply_patches(shard: &mut TestShard, patches: &[Value]) -> Vec<OperationStatus> {
     let mut encoded = Vec::new();
     for json in patches.iter().map(Value::to_string) {
         encode_operation(&mut encoded, Update, Condition::None, "key", |members| {

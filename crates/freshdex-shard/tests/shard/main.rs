@@ -17,5 +17,6 @@ mod repair;
 mod schema_growth;
 mod scripts;
 mod semantics;
+mod spellings;
 mod splits;
 mod write_model;

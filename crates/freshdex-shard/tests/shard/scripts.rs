@@ -213,6 +213,14 @@ fn dotted_key_is_removed_from_each_object_of_an_array() {
     let details = json!([{"color": "red"}, null, [{}]]);
     for (script, expected) in [
         (removal, json!({"details": details})),
+        (
+            "def list = ctx._source.details; ctx._source.details = list; ctx._source.remove('details.weight')",
+            json!({"details": details}),
+        ),
+        (
+            "ctx._source.details = [ctx._source.details[0]]; ctx._source.remove('details.weight')",
+            json!({"details": [{"color": "red"}]}),
+        ),
         ("ctx._source.remove('details.absent')", source.clone()),
         (
             "if (ctx._source.containsKey('details.weight')) ctx._source.extra = ctx._source.remove('details.weight')",

@@ -351,3 +351,56 @@ async fn script_cannot_change_the_collected_values_of_an_array() -> Result<()> {
     );
     Ok(())
 }
+
+/// Creates the index `name` with the row `1`, which is stored before any field is mapped, and then sends `mappings`.
+async fn store_row_before_mapping(
+    client: &Client,
+    name: &str,
+    source: &Value,
+    mappings: &Value,
+) -> Result<()> {
+    let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"dynamic": false}});
+    client
+        .send_request(Method::PUT, &format!("/{name}"), body)
+        .await?;
+    client.post_json(&format!("/{name}/_doc/1"), source).await?;
+    client
+        .post_json(&format!("/{name}/_mapping"), mappings)
+        .await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn scripts_and_searches_keep_the_dotted_keys_that_precede_their_mapping() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let long = json!({"type": "long"});
+    let mappings = json!({"dynamic": true, "properties": {
+        "offers.price.amount": long, "offers.stock": long, "offers.note": {"type": "text"},
+        "vector": {"type": "knn_vector", "dimension": 2},
+    }});
+    let mut source = json!({
+        "offers": [{"price.amount": 3, "stock": 7}], "offers.stock": 77, "offers.note": "sale", "vector": [0.5, 1.5],
+    });
+    store_row_before_mapping(client, "shop", &source, &mappings).await?;
+    for (path, stock) in [("/shop/_update_by_query", 8), ("/shop/_update/1", 9)] {
+        let script = format!("ctx._source.offers[0].stock++; ctx._source.added{stock} = 1");
+        client.post_json(path, json!({"script": script})).await?;
+        source["offers"][0]["stock"] = stock.into();
+        source[format!("added{stock}")] = 1.into();
+        let search = json!({
+            "query": {"match": {"offers.note": "sale"}},
+            "docvalue_fields": ["offers.stock", "offers.price.amount"],
+            "highlight": {"fields": {"offers.note": {}}},
+        });
+        let hit = &client.post_json("/shop/_search", search).await?["hits"]["hits"][0];
+        assert_eq!(hit["_source"], source);
+        assert_eq!(
+            hit["fields"],
+            json!({"offers.stock": [stock, 77], "offers.price.amount": [3]})
+        );
+        assert_eq!(hit["highlight"], json!({"offers.note": ["<em>sale</em>"]}));
+    }
+    Ok(())
+}
