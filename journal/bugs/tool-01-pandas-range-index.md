@@ -10,7 +10,10 @@ that field as the id and says how to write it. If another field is the id, the m
 rejected: a second import would duplicate every product.
 
 **Incomplete at first.** The requests tester concatenated two frames of equal length, so that each partition had the first range and its length. Files below one
-directory argument that share a range are now treated the same way. The recovery tester then passed the partitions by a glob, so those of one data set count too. Other files that are named separately do not, because they can be versions of one frame. **That remains open** (`test_import_of_separately_named_parts_keeps_all_rows_or_fails`). A `=` in a file's own name was first taken for a partition.
+directory argument that share a range are now treated the same way. The recovery tester then passed the partitions by a glob, so those of one data set count too. A `=` in a file's own name was first taken for a partition.
+
+Other files that are named separately can be parts, or versions of one frame, and their metadata is the same. The cursors tester lost half of the rows with such parts.
+Import now refuses two files that take their ids from one range. For versions that costs little: the later file replaces every row, so naming it alone has the same result.
 
 A table that pyarrow has sorted without changing its length cannot be detected. pandas reads the same ids from it.
 

@@ -1,16 +1,10 @@
-"""Dotted keys below arrays, the mapping of stored strings, and the import of a pandas `RangeIndex`."""
+"""Dotted keys below arrays, and the mapping of stored strings."""
 
-import json
 import os
 import re
-import subprocess
-import tempfile
 import unittest
 from contextlib import closing
 from pathlib import Path
-
-import pyarrow as pa
-import pyarrow.parquet as pq
 
 from expected_failure import check_promise, expect_failure
 from servers import Connection, Json, Request, run_freshdex
@@ -29,20 +23,6 @@ class UnusualInputTest(unittest.TestCase):
 
     def get_peak_memory_bytes(self) -> int:
         return int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.node.pid}/status").read_text())[0]) << 10
-
-    def import_files(self, names: list[str]) -> int:
-        """Imports one file per name, each with 3 rows and the range index 100..103. Returns the exit code."""
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        range_index = {"kind": "range", "name": "id", "start": 100, "stop": 103, "step": 1}
-        metadata = json.dumps({"index_columns": [range_index], "columns": []})
-        for price, name in enumerate(names):
-            table = pa.table({"price": [price] * 3}).replace_schema_metadata({"pandas": metadata})
-            pq.write_table(table, directory / name)
-        command = [str(self.binary.resolve()), "import", "--url", self.node.url, "shop", *names]
-        result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
-        if result.returncode != 0:
-            self.assertIn("pandas index", result.stderr)
-        return result.returncode
 
     def test_dotted_key_of_a_shared_list_obeys_the_work_limit(self) -> None:
         object_count, element_count = 500, 60_000
@@ -65,11 +45,3 @@ class UnusualInputTest(unittest.TestCase):
         self.require_success("POST", "/_update_by_query")
         properties = self.require_success("GET", "/_mapping")["shop"]["mappings"]["properties"]
         check_promise(properties["prices"]["type"], "float")
-
-    def test_import_accepts_versions_with_an_equals_sign_in_their_names(self) -> None:
-        check_promise(self.import_files(["prices-day=0.parquet", "prices-day=1.parquet"]), 0)
-
-    @expect_failure
-    def test_import_of_separately_named_parts_keeps_all_rows_or_fails(self) -> None:
-        if self.import_files(["part-0.parquet", "part-1.parquet"]) == 0:
-            check_promise(self.require_success("GET", "/_count")["count"], 6)

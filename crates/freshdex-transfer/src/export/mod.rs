@@ -156,7 +156,10 @@ enum Step {
         page: Bytes,
         next_cursor: Option<String>,
     },
-    Converted(ConvertedPage),
+    Converted {
+        page: ConvertedPage,
+        remainder: Bytes,
+    },
 }
 
 /// Takes the shards in turn, so that none of them reaches its idle timeout. Returns early if the writer has failed.
@@ -179,11 +182,13 @@ async fn fetch_batches(
         };
         match step?? {
             Step::Fetched { page, next_cursor } => {
-                let converter = converter.clone();
-                steps.spawn_blocking(move || converter.convert_page(&page).map(Step::Converted));
+                start_conversion(&mut steps, converter.clone(), page);
                 cursors.extend(next_cursor);
             }
-            Step::Converted(page) => {
+            Step::Converted { page, remainder } => {
+                if !remainder.is_empty() {
+                    start_conversion(&mut steps, converter.clone(), remainder);
+                }
                 progress_bar.inc(page.batch.num_rows() as u64);
                 progress_bar.set_message(format_row_rate(progress_bar, progress_bar.position()));
                 if batches.send(page).await.is_err() {
@@ -192,6 +197,18 @@ async fn fetch_batches(
             }
         }
     }
+}
+
+fn start_conversion(
+    steps: &mut JoinSet<Result<Step>>,
+    converter: Arc<PageConverter>,
+    lines: Bytes,
+) {
+    steps.spawn_blocking(move || {
+        let page = converter.convert_page(&lines)?;
+        let remainder = lines.slice(page.converted_bytes..);
+        Ok(Step::Converted { page, remainder })
+    });
 }
 
 async fn fetch_page(client: Arc<Client>, cursor: String) -> Result<Step> {

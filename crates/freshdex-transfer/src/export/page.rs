@@ -19,6 +19,9 @@ use super::column::ColumnBuilder;
 use crate::arrow_json::{JsonEncoder, write_member_name};
 use crate::export_format::{KEY_COLUMN, SOURCE_COLUMN, VERSION_COLUMN};
 
+/// A column has a cell for each row, also for one without a value.
+const MAX_BATCH_CELL_COUNT: usize = 1 << 20;
+
 /// What decides the columns of an export.
 pub struct PageConverter {
     pub schema: Schema,
@@ -29,6 +32,8 @@ pub struct ConvertedPage {
     pub batch: RecordBatch,
     /// A part of the file's [`crate::export_format::DeleteSection`], or nothing.
     pub compressed_deletes: Vec<u8>,
+    /// The length of the prefix of the page that was converted.
+    pub converted_bytes: usize,
 }
 
 /// A source member that its column may not restore.
@@ -39,15 +44,21 @@ struct UncheckedMember<'a> {
 }
 
 impl PageConverter {
-    /// `page` is a `_bulk` body. The batches of all pages have one schema.
+    /// Converts as many rows of the `_bulk` body `page` as fit into a batch. The batches of all pages have one schema.
     pub fn convert_page(&self, page: &[u8]) -> Result<ConvertedPage> {
         let mut columns = ColumnBuilder::list_members(&self.schema, &self.multi_valued_fields);
         let mut keys = StringBuilder::new();
         let mut versions = Int64Builder::new();
         let mut rows = Vec::new();
         let mut delete_lines = Vec::new();
-        let mut lines = decode_text(page)?.lines();
-        while let Some(action_line) = lines.next() {
+        let max_row_count = MAX_BATCH_CELL_COUNT / self.schema.fields.len().max(1);
+        let mut converted_bytes = 0;
+        let mut lines = decode_text(page)?
+            .split_inclusive('\n')
+            .inspect(|line| converted_bytes += line.len());
+        while rows.len() < max_row_count
+            && let Some(action_line) = lines.next()
+        {
             let action = JsonValue::parse_text(action_line)?;
             let deletion = action.find_member("delete");
             let parameters = deletion
@@ -102,6 +113,7 @@ impl PageConverter {
         Ok(ConvertedPage {
             batch: RecordBatch::try_from_iter_with_nullable(columns)?,
             compressed_deletes: compress_lines(&delete_lines)?,
+            converted_bytes,
         })
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexMap;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 use walkdir::{DirEntry, WalkDir};
 
+use super::Source;
 use super::input::InputFile;
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -83,6 +84,32 @@ fn invalidate_copied_ranges(files: &mut [InputFile], dataset_paths: &[&Path]) {
     {
         parquet.invalid_index_name = parquet.range_index.take().map(|index| index.name);
     }
+}
+
+/// Fails if two files take the same ids from a range index. Nothing tells parts of a data set from versions of one frame.
+pub(super) fn check_distinct_id_ranges(sources: &[Source]) -> Result<()> {
+    let mut paths = BTreeMap::new();
+    for Source { file, id_field, .. } in sources {
+        if let Some(parquet) = file.get_parquet()
+            && let Some(range) = &parquet.range_index
+            && id_field.as_deref() == Some(&range.name)
+            && parquet
+                .get_row_groups()
+                .iter()
+                .any(|group| group.num_rows() > 0)
+            && let Some(earlier_path) = paths.insert(range, &file.path)
+            && *earlier_path != file.path
+        {
+            bail!(
+                "{} would replace every row of {}, whose pandas index [{}] has the same range; write the parts of a \
+                 data set with index=True, and name only the newest version of one frame",
+                file.path.display(),
+                earlier_path.display(),
+                range.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {

@@ -1,6 +1,7 @@
 //! `freshdex import`: one thread cuts the files into chunks, a pool encodes them, and each partition sends its rows.
 
 mod annotations;
+mod batch_size;
 mod bulk;
 mod dataset;
 mod input;
@@ -28,7 +29,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bulk::{BulkOptions, BulkSender, QueuedPart, encode_chunk};
-use self::dataset::open_files;
+use self::dataset::{check_distinct_id_ranges, open_files};
 use self::input::InputFile;
 use self::mapping::FieldType;
 use self::restore::choose_restored_index;
@@ -137,6 +138,7 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
         .into_iter()
         .map(|file| Source::new(file, args.id_field.as_deref(), args.ignore_versions))
         .collect::<Result<Vec<_>>>()?;
+    check_distinct_id_ranges(&sources)?;
     if args.print_mapping {
         println!("{}", choose_index_body(&args, &sources).await?);
         return Ok(());

@@ -20,12 +20,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::annotations::{find_metadata_value, resolve_schema};
-use super::input::CHUNK_BYTES;
+use super::batch_size::choose_batch_row_count;
 use crate::arrow_json::LeafType;
 use crate::export_format::{ExportMetadata, METADATA_KEY};
-
-/// Bounds a batch whose encoded size says little about its decoded size.
-const MAX_BATCH_ROW_COUNT: i64 = 2048;
 
 /// A named index of a pandas data frame that is an arithmetic sequence, for which pandas writes no column.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -156,7 +153,8 @@ impl ParquetFile {
     }
 
     pub fn read_batches(&self, path: &Path) -> Result<ParquetRecordBatchReader> {
-        Ok(self.create_builder(path)?.build()?)
+        let group_indexes = (0..self.get_row_groups().len()).collect();
+        self.create_reader(path, group_indexes, ProjectionMask::all())
     }
 
     /// Reads one top-level column of one row group.
@@ -167,24 +165,32 @@ impl ParquetFile {
         column_index: usize,
     ) -> Result<ParquetRecordBatchReader> {
         let projection = ProjectionMask::roots(self.metadata.parquet_schema(), [column_index]);
-        let builder = self
-            .create_builder(path)?
-            .with_row_groups(vec![group_index]);
-        Ok(builder.with_projection(projection).build()?)
+        self.create_reader(path, vec![group_index], projection)
     }
 
-    fn create_builder(&self, path: &Path) -> Result<ParquetRecordBatchReaderBuilder<File>> {
-        let row_sizes = self
-            .get_row_groups()
-            .iter()
-            .map(|group| group.total_byte_size() / group.num_rows().max(1));
-        let row_bytes = row_sizes.fold(1, i64::max);
-        let batch_row_count = (CHUNK_BYTES as i64 / row_bytes).clamp(1, MAX_BATCH_ROW_COUNT);
+    fn create_reader(
+        &self,
+        path: &Path,
+        group_indexes: Vec<usize>,
+        projection: ProjectionMask,
+    ) -> Result<ParquetRecordBatchReader> {
+        let file = Arc::new(File::open(path)?);
+        let row_counts = group_indexes.iter().map(|&group_index| {
+            let group = &self.get_row_groups()[group_index];
+            let columns = (0..group.num_columns())
+                .filter(|&leaf| projection.leaf_included(leaf))
+                .map(|leaf| group.column(leaf));
+            choose_batch_row_count(&file, group, columns)
+        });
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(
-            File::open(path)?,
+            file.try_clone()?,
             self.metadata.clone(),
         );
-        Ok(builder.with_batch_size(batch_row_count as usize))
+        Ok(builder
+            .with_batch_size(row_counts.min().unwrap_or(1))
+            .with_row_groups(group_indexes)
+            .with_projection(projection)
+            .build()?)
     }
 }
 

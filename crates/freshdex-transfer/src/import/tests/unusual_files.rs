@@ -94,7 +94,17 @@ fn range_index_of_another_length_gives_no_ids() {
         std::fs::create_dir(path.parent().unwrap()).unwrap();
         std::fs::write(path, write_range(1, 4, 1)).unwrap();
     }
-    let versions = ["a", "c"].map(|name| directory.path().join(name));
+    let versions = ["prices-day=0", "prices-day=1"].map(|name| directory.path().join(name));
+    for path in &versions {
+        std::fs::write(path, write_range(1, 4, 1)).unwrap();
+    }
+    for (id_field, is_accepted) in [(None, false), (Some("title"), true)] {
+        let files = open_files(&versions).unwrap().into_iter();
+        let sources: Vec<_> = files
+            .map(|file| Source::new(file, id_field, false).unwrap())
+            .collect();
+        assert_eq!(check_distinct_id_ranges(&sources).is_ok(), is_accepted);
+    }
     for (paths, has_ids) in [(partitions, false), (versions, true)] {
         let file = open_files(&paths).unwrap().remove(0);
         assert_eq!(Source::new(file, None, false).is_ok(), has_ids);

@@ -1,0 +1,13 @@
+# Import and export needed gigabytes for repeated or absent values
+
+**Found by** the operator tester, from a lead. An export of 200,000 rows with one of 999 fields each took 3.2 GiB, and an import of an 815-byte Parquet file over 5.3 GiB.
+
+**Cause.** Export gave every row of a page a cell in every column. Import chose a batch's row count by the encoded size, which counts a dictionary's entry once.
+
+**Fix.** Export converts a page in parts of 2^20 cells. Import also reads each dictionary, and assumes that every value is its longest entry.
+The size statistics alone were rejected: older writers omit them, and a mean hides a run of long values.
+The first version looked at the page header before reading it, and the mutation test showed that `peek_next_page` panics on a damaged one.
+
+**Test.** `tests/parquet/check_memory.py`, whose two commands took 1,064 and 1,401 MiB before the fix, against its limit of 512.
+
+**Cost.** Import reads the first page of each string column twice.
