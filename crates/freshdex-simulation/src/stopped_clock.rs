@@ -35,7 +35,7 @@ fn read_record(store: &SimulatedStore) -> Option<LeaseRecord> {
 /// Pauses `process` with its clock for `duration`.
 ///
 /// A node that is not a voter assumes that the grace has passed on the coordinator's clock too. If such a node replaces
-/// `process`, the clock therefore catches up.
+/// `process` while that has other voters, the clock therefore catches up.
 pub(crate) fn stop_clock(cluster: &Cluster, process: Arc<Process>, duration: Duration) {
     process.pause_with_stopped_clock(duration);
     let store = cluster.store.clone();
@@ -48,6 +48,7 @@ pub(crate) fn stop_clock(cluster: &Cluster, process: Arc<Process>, duration: Dur
                 && current.term > previous.term
                 && previous.holder.name == process.machine.to_string()
                 && !previous.is_released
+                && previous.voters.len() > 1
                 && !previous.voters.contains(&current.holder.id)
             {
                 return process.advance_clock(duration);

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a request is confirmed only by a *round* that started after its arrival. There are two kinds, and neither
 //! depends on a clock:
-//! - A heartbeat that all voters grant. A voter that has claimed the lease grants none.
-//! - A GET of the lease record that returns this term. It replaces the grant of a slow or failed voter.
+//! - A GET of the lease record that returns one of this process's own. It excludes every claim.
+//! - A heartbeat that all other voters grant, if there are any. A voter that has claimed the lease grants none.
 //!
 //! Grants do not exclude the claim of a node that is not a voter. Only the end of the lease does.
 
@@ -24,15 +24,24 @@ use crate::rpc::Context;
 /// The lease record is read once a request has waited this long for the voters.
 const STORE_READ_DELAY: Duration = Duration::from_millis(20);
 
+/// The GETs overlap, so that a request does not first wait for the end of an earlier one.
+const STORE_READ_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_STORE_READ_COUNT: usize = 8;
+
 #[derive(Default)]
 pub(super) struct Confirmation {
     /// In the order of arrival, and no older than [`VIEW_TIMEOUT`].
     pending_requests: VecDeque<PendingRequest>,
     /// A round is identified by its start time, which [`LeaseRenewal::start_round`] makes unique.
     confirmed_round: Time,
-    /// Returns its round if the record has this term.
-    store_read: Option<StoreTask<Option<Time>>>,
-    store_read_time: Time,
+    /// The GETs in flight, in the order of their rounds, and no older than [`VIEW_TIMEOUT`].
+    store_reads: Vec<StoreRead>,
+}
+
+struct StoreRead {
+    round: Time,
+    start_time: Time,
+    task: Option<StoreTask<Option<LeaseRecord>>>,
 }
 
 struct PendingRequest {
@@ -67,25 +76,29 @@ impl Confirmation {
         renewal: &mut LeaseRenewal,
         mut answer_request: impl FnMut(&Context, NodeId, &ViewRequest),
     ) {
-        let stored_round = StoreTask::take_result(&mut self.store_read).flatten();
-        self.confirmed_round = self.confirmed_round.max(stored_round.unwrap_or_default());
+        self.collect_store_reads(context, renewal);
         let Some(newest) = self.pending_requests.back() else {
             return;
         };
-        let heartbeat_round = renewal.get_heartbeat_round();
-        if heartbeat_round <= newest.preceding_round
-            && (renewal.get_granted_round() >= heartbeat_round
-                || context.poll_lease_deadline(heartbeat_round + UNANSWERED_REQUEST_INTERVAL))
-        {
-            renewal.send_voter_heartbeats(context);
+        let preceding_round = newest.preceding_round;
+        let mut store_read_delay = Duration::ZERO;
+        if let Some(granted_round) = renewal.find_granted_round() {
+            let heartbeat_round = renewal.get_heartbeat_round();
+            if heartbeat_round <= preceding_round
+                && (granted_round >= heartbeat_round
+                    || context.poll_lease_deadline(heartbeat_round + UNANSWERED_REQUEST_INTERVAL))
+            {
+                renewal.send_voter_heartbeats(context);
+            }
+            self.confirmed_round = self.confirmed_round.max(granted_round);
+            store_read_delay = STORE_READ_DELAY;
         }
-        self.confirmed_round = self.confirmed_round.max(renewal.get_granted_round());
         while let Some(oldest) = self.pending_requests.front() {
             if oldest.preceding_round < self.confirmed_round {
                 answer_request(context, oldest.from, &oldest.request);
             } else if context.get_elapsed(oldest.arrival_time) < VIEW_TIMEOUT {
-                if context.poll_deadline(oldest.arrival_time + STORE_READ_DELAY) {
-                    self.poll_store_read(context, host, renewal);
+                if context.poll_deadline(oldest.arrival_time + store_read_delay) {
+                    self.poll_store_read(context, host, renewal, preceding_round);
                 }
                 return;
             }
@@ -93,26 +106,39 @@ impl Confirmation {
         }
     }
 
+    fn collect_store_reads(&mut self, context: &Context, renewal: &LeaseRenewal) {
+        self.store_reads.retain_mut(|read| {
+            let record = StoreTask::take_result(&mut read.task).flatten();
+            if record.is_some_and(|record| renewal.has_sent_record(&record)) {
+                self.confirmed_round = self.confirmed_round.max(read.round);
+            }
+            read.task.is_some() && context.get_elapsed(read.start_time) < VIEW_TIMEOUT
+        });
+    }
+
+    /// Starts a GET, unless one with a later round than `preceding_round` is in flight.
     fn poll_store_read(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         host: &Arc<CoordinatorHost>,
         renewal: &mut LeaseRenewal,
+        preceding_round: Time,
     ) {
-        if self.store_read.is_some() && context.get_elapsed(self.store_read_time) < VIEW_TIMEOUT {
+        if let Some(last) = self.store_reads.last()
+            && (last.round > preceding_round
+                || self.store_reads.len() >= MAX_STORE_READ_COUNT
+                || !context.poll_deadline(last.start_time + STORE_READ_INTERVAL))
+        {
             return;
         }
-        self.store_read_time = context.now;
-        let round = renewal.start_round(context);
-        let own_record = &renewal.get_durable().record.value;
-        let own_lease = (own_record.term, own_record.holder.id);
-        self.store_read = Some(StoreTask::spawn(host, |host| async move {
-            let stored = host
-                .control_store
-                .get_record::<LeaseRecord>(LEASE_PATH)
-                .await;
-            let record = stored.ok()??.value;
-            ((record.term, record.holder.id) == own_lease).then_some(round)
-        }));
+        let task = StoreTask::spawn(host, |host| async move {
+            let stored = host.control_store.get_record(LEASE_PATH).await;
+            Some(stored.ok()??.value)
+        });
+        self.store_reads.push(StoreRead {
+            round: renewal.start_round(context),
+            start_time: context.now,
+            task: Some(task),
+        });
     }
 }

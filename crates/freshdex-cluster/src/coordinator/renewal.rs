@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_wal::envelope::Record;
 
 use super::departures::Departures;
 use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters, create_unique_time};
@@ -41,6 +42,10 @@ pub(super) struct LeaseRenewal {
     /// The newest state whose upload has started.
     named_reference: StateReference,
     write: Option<StoreTask<Option<DurableState>>>,
+    /// The record of the last PUT, whether or not it is confirmed.
+    sent_record: LeaseRecord,
+    /// The newest version of the record that a granting node knows.
+    reported_version: u64,
     clock_lead: Duration,
     next_heartbeat_time: Time,
     /// The last round of [`super::confirmation`], and the last one that was a heartbeat.
@@ -77,6 +82,8 @@ impl LeaseRenewal {
             uploaded: None,
             named_reference: record.state,
             write: None,
+            sent_record: record.clone(),
+            reported_version: 0,
             clock_lead: MIN_CLOCK_LEAD,
             next_heartbeat_time: context.now,
             // No grant of an earlier term may confirm a request.
@@ -118,11 +125,20 @@ impl LeaseRenewal {
         self.heartbeat_round
     }
 
-    /// Returns the last round that all voters have granted.
-    pub(super) fn get_granted_round(&self) -> Time {
+    /// Returns the last round that all voters have granted, or `None` if only the store can confirm one.
+    pub(super) fn find_granted_round(&self) -> Option<Time> {
+        let is_newest = self.reported_version <= self.durable.record.value.version;
         self.holder
             .find_granted_time()
-            .unwrap_or(self.heartbeat_round)
+            .filter(|_| is_newest && !self.holder.is_sole_voter())
+    }
+
+    /// Returns whether `record` is from this process. A clone of its memory writes the same term and holder.
+    pub(super) fn has_sent_record(&self, record: &LeaseRecord) -> bool {
+        let own = &self.durable.record.value;
+        let is_confirmed = (record.term, record.holder.id) == (own.term, own.holder.id)
+            && record.version <= own.version;
+        is_confirmed || record.encode_record() == self.sent_record.encode_record()
     }
 
     pub(super) fn list_supporters(&self, context: &Context) -> impl Iterator<Item = NodeId> {
@@ -150,6 +166,7 @@ impl LeaseRenewal {
     pub(super) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
         self.holder
             .record_grant(context.lease_now, from, grant.heartbeat_send_time);
+        self.reported_version = self.reported_version.max(grant.probed_version);
         self.is_outpaced |= grant.probed_version == self.durable.record.value.version
             && grant.probe_count >= RESIGNATION_PROBE_COUNT;
     }
@@ -295,6 +312,7 @@ impl LeaseRenewal {
         };
         self.holder
             .start_renewal(context.lease_now, (&record).into());
+        self.sent_record = record.clone();
         self.write = Some(StoreTask::spawn(&self.host, |host| async move {
             replace_record(
                 &host.control_store,

@@ -3,7 +3,7 @@
 //! Invariant: a query gets a view only in answer to a request that this node sent after the query's arrival. The order
 //! of the two follows from a lock, and not from a clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +23,9 @@ pub(crate) const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The least time between two requests for a view, or two heartbeats that confirm some, unless the first is answered.
 pub(super) const UNANSWERED_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Covers [`VIEW_TIMEOUT`] at one request per [`UNANSWERED_REQUEST_INTERVAL`].
+const MAX_UNANSWERED_REQUEST_COUNT: usize = 1024;
 
 /// The term, and a counter within it.
 pub(crate) type RoutingRevision = (u64, u64);
@@ -55,6 +58,9 @@ struct ViewState {
     view: Option<View>,
     answered_request: Time,
     last_request: Time,
+    last_send_time: Time,
+    /// The requests after `answered_request`, in ascending order.
+    unanswered_requests: VecDeque<Time>,
     /// A query has arrived since the last request.
     is_requested: bool,
 }
@@ -76,19 +82,28 @@ impl Views {
     ) -> Option<Time> {
         let mut state = self.state.lock();
         let is_ready = state.is_requested
-            && (state.answered_request == state.last_request
-                || is_due(state.last_request + UNANSWERED_REQUEST_INTERVAL));
+            && (state.unanswered_requests.is_empty()
+                || is_due(state.last_send_time + UNANSWERED_REQUEST_INTERVAL));
         is_ready.then(|| {
             state.is_requested = false;
-            state.last_request = create_unique_time(now, state.last_request);
-            state.last_request
+            let request = create_unique_time(now, state.last_request);
+            state.last_request = request;
+            state.last_send_time = now;
+            if state.unanswered_requests.len() == MAX_UNANSWERED_REQUEST_COUNT {
+                state.unanswered_requests.pop_front();
+            }
+            state.unanswered_requests.push_back(request);
+            request
         })
     }
 
     /// Installs a view that the coordinator sent after it had confirmed `answered_request`.
     pub(super) fn install_view(&self, answered_request: Time, view: View) {
         let mut state = self.state.lock();
-        if answered_request > state.answered_request {
+        // The coordinator repeats the highest request of this process id, which a clone of its memory may have sent.
+        state.last_request = state.last_request.max(answered_request);
+        if let Ok(index) = state.unanswered_requests.binary_search(&answered_request) {
+            state.unanswered_requests.drain(..=index);
             state.answered_request = answered_request;
             state.view = Some(view);
             drop(state);
@@ -138,6 +153,25 @@ mod tests {
         assert!(views.select_view(second_query).is_none());
         answer_request(&views, views.start_request(NOW, |_| true).unwrap());
         assert!(views.select_view(second_query).is_some());
+    }
+
+    /// The coordinator repeats the last request of the original, whose clock may be behind or ahead of the clone's.
+    #[test]
+    fn memory_clone_uses_no_answer_to_a_request_of_its_original() {
+        for original_request in [NOW / 2, NOW * 60] {
+            let views = Views::default();
+            let (query, _) = views.register_query();
+            views.start_request(NOW, |_| true).unwrap();
+            answer_request(&views, original_request);
+            assert!(views.select_view(query).is_none());
+            views.register_query();
+            let retry = views
+                .start_request(NOW * 2, |time| time <= NOW * 2)
+                .unwrap();
+            assert!(retry > original_request);
+            answer_request(&views, retry);
+            assert!(views.select_view(query).is_some());
+        }
     }
 
     #[test]

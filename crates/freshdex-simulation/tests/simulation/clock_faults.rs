@@ -1,13 +1,17 @@
-//! Reads are fresh while monotonic clocks jump or stop.
+//! Reads are fresh while monotonic clocks jump or stop, and after a process resumes from a memory snapshot.
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, Result, ensure};
+use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
+use futures::future::join_all;
+use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
+use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
 use crate::lease::create_replicated_topology;
-use crate::{SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed};
 
 const SEED_COUNT: u64 = 16;
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -226,30 +230,117 @@ fn known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover() {
     });
 }
 
-/// The store and all links are healthy. The read reaches the replaced node before it resumes.
-#[test]
-#[should_panic(expected = "known issue: a sole voter answers a stale read")]
-fn known_issue_sole_voter_with_a_stopped_clock_answers_after_a_takeover() {
-    run_directed(1, create_replicated_topology(1), async |fixture| {
-        let cluster = &fixture.workload.cluster;
-        let replaced = fixture.find_coordinator();
-        replaced.process.pause_with_stopped_clock(12 * SECOND);
+impl Fixture {
+    fn read_lease_record(&self) -> Value {
+        decode_object(&self.workload.cluster.store.list_objects()[LEASE_PATH])
+    }
+
+    /// Stores `record` as its holder would after `renewal_count` further renewals.
+    fn store_lease_record(&self, mut record: Value, renewal_count: u64) -> Result<()> {
+        let version = record["version"]
+            .as_u64()
+            .context("the record has a version")?;
+        record["version"] = (version + renewal_count).into();
+        let store = &self.workload.cluster.store;
+        store.replace_object(LEASE_PATH, encode_lease_record(&record));
+        Ok(())
+    }
+
+    /// Pauses the only node with its clock while a node on machine 1 takes over and acknowledges writes. Returns the
+    /// paused node's last lease record, 1 ms before that node resumes.
+    async fn replace_paused_node(&self) -> Result<Value> {
+        let cluster = &self.workload.cluster;
+        self.owner.process.pause_with_stopped_clock(12 * SECOND);
         let resumption = sleep(12 * SECOND - MILLISECOND);
         cluster.start_node(1);
-        sleep(7 * SECOND).await;
+        sleep(SECOND).await;
+        let record = self.read_lease_record();
+        sleep(6 * SECOND).await;
         let successor = cluster.find_node(1).context("the node is running")?;
-        let write = timeout(4 * SECOND, fixture.workload.send_write(&successor));
+        let writes = join_all((0..4).map(|_| self.workload.send_write(&successor)));
         ensure!(
-            write.await == Ok(true),
+            timeout(4 * SECOND, writes).await == Ok(vec![true; 4]),
             "incomplete schedule: no write during the pause"
         );
         resumption.await;
-        // A fresh answer needs at least one store request, which takes longer than this timeout.
-        let read = timeout(5 * MILLISECOND, fixture.workload.send_read(&replaced));
-        ensure!(
-            read.await != Ok(true),
-            "known issue: a sole voter answers a stale read"
-        );
+        Ok(record)
+    }
+
+    /// Returns how many of 8 concurrent reads `node` answers within `limit`. The history checks their values.
+    async fn count_answered_reads(&self, node: &NodeHandle, limit: Duration) -> usize {
+        let reads = (0..8).map(|_| timeout(limit, self.workload.send_read(node)));
+        let outcomes = join_all(reads).await;
+        outcomes
+            .iter()
+            .filter(|outcome| **outcome == Ok(true))
+            .count()
+    }
+
+    /// Reads from a memory clone of the only node, whose original has since acknowledged writes and renewed the lease
+    /// `renewal_count` times. The paused node is the clone, and its successor's record is replaced by the original's.
+    async fn read_from_memory_clone(&self, renewal_count: u64) -> Result<()> {
+        let cluster = &self.workload.cluster;
+        let cloned_record = self.replace_paused_node().await?;
+        cluster.kill_node(1);
+        let successor_record = self.read_lease_record();
+        cluster.store.fail_lease_puts(0, SECOND);
+        self.store_lease_record(cloned_record, renewal_count)?;
+        self.count_answered_reads(&self.owner, SECOND / 2).await;
+        cluster.kill_node(0);
+        sleep(SECOND).await;
+        self.store_lease_record(successor_record, 0)
+    }
+}
+
+/// All links are healthy, and in even seeds the store too. The reads reach the replaced node before it resumes.
+#[test]
+fn replaced_sole_voter_with_a_stopped_clock_answers_no_stale_read() {
+    run_directed(SEED_COUNT, create_replicated_topology(1), async |fixture| {
+        fixture.replace_paused_node().await?;
+        fixture.block_store(vec![0], 2 * SECOND * (fixture.seed % 2) as u32);
+        let answer_count = fixture
+            .count_answered_reads(&fixture.owner, 10 * SECOND)
+            .await;
+        ensure!(answer_count == 8, "{answer_count} of 8 reads were answered");
         Ok(())
+    });
+}
+
+#[test]
+fn memory_clone_of_a_sole_voter_answers_no_stale_read_after_a_renewal() {
+    run_directed(SEED_COUNT, create_replicated_topology(1), async |fixture| {
+        fixture.read_from_memory_clone(1 + fixture.seed % 2).await
+    });
+}
+
+/// The paused coordinator is the clone. Its voters read the original's renewals from the store, and keep granting.
+#[test]
+fn voters_confirm_no_read_of_a_memory_clone_after_a_renewal() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        let clone = fixture.find_coordinator();
+        clone.process.pause_with_stopped_clock(SECOND);
+        fixture.block_store(vec![clone.process.machine], 2 * SECOND);
+        for _ in 0..10 {
+            sleep(100 * MILLISECOND).await;
+            fixture.store_lease_record(fixture.read_lease_record(), 1)?;
+        }
+        let answer_count = fixture.count_answered_reads(&clone, SECOND / 2).await;
+        ensure!(answer_count == 0, "the clone answered {answer_count} reads");
+        sleep(SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a memory clone answers a stale read")]
+fn known_issue_memory_clone_of_the_coordinator_is_stale_until_the_next_renewal() {
+    run_directed(1, create_replicated_topology(1), async |fixture| {
+        fixture.read_from_memory_clone(0).await?;
+        let result = fixture.workload.restart_and_check().await;
+        ensure!(
+            !format!("{result:?}").contains("stale read"),
+            "known issue: a memory clone answers a stale read"
+        );
+        result
     });
 }

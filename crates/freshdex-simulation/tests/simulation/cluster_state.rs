@@ -30,6 +30,14 @@ pub(crate) fn decode_object(content: &Bytes) -> Value {
     serde_json::from_slice(&content[HEADER_BYTES..]).expect("the body is JSON")
 }
 
+pub(crate) fn encode_lease_record(record: &Value) -> Bytes {
+    let format = Format {
+        magic: *b"FDXC",
+        version: 2,
+    };
+    format.finish_object([&[0; HEADER_BYTES], record.to_string().as_bytes()].concat())
+}
+
 /// Returns the path of the `state` or `catalog` object that the lease record names.
 pub(crate) fn find_named_path(objects: &Objects, kind: &str) -> String {
     let reference = &decode_object(&objects[LEASE_PATH])["state"];

@@ -1,10 +1,9 @@
 //! A rolling upgrade to the next cluster version, under load.
 
 use anyhow::{Context, Result, ensure};
-use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster_state::{LEASE_PATH, decode_object};
+use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
 use crate::{Fixture, SECOND, Topology, run_directed};
 
 const TOPOLOGY: Topology = Topology {
@@ -90,14 +89,9 @@ fn cluster_version_waits_for_a_node_that_left_before_a_full_stop() {
             2 => drop(fields.insert("departures".into(), serde_json::json!({"2": 30_000}))),
             _ => {}
         }
-        let format = Format {
-            magic: *b"FDXC",
-            version: 2,
-        };
-        let content = [&[0; HEADER_BYTES], record.to_string().as_bytes()].concat();
         cluster
             .store
-            .replace_object(LEASE_PATH, format.finish_object(content));
+            .replace_object(LEASE_PATH, encode_lease_record(&record));
         for _ in 0..2 {
             for machine in [0, 1] {
                 cluster.kill_node(machine);

@@ -86,6 +86,12 @@ impl LeaseHolder {
         voters.copied().filter(|voter| *voter != self.node_id)
     }
 
+    /// Returns whether a record without another voter may be in effect.
+    pub(crate) fn is_sole_voter(&self) -> bool {
+        self.list_parameters()
+            .any(|parameters| parameters.voters.len() == 1)
+    }
+
     /// Returns the send time of the last heartbeat that all other voters have granted, or `None` if there are none.
     pub(crate) fn find_granted_time(&self) -> Option<Time> {
         self.list_other_voters()
