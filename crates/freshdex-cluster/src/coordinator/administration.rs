@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::catalog::CatalogChange;
-use freshdex_core::service::{Index, IndexId, MemberList};
+use freshdex_core::service::{Health, Index, IndexId, MemberList};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
@@ -113,8 +113,12 @@ impl Coordinator {
                 return drop(sender.send(Ok(AdministrationReply::Members(context.list_members()))));
             }
             Administration::GetStatus => {
-                let json = serde_json::to_string(&self.get_status(context.now))
-                    .expect("a status has only string keys");
+                let status = self.get_status(context.now);
+                if status.health == Health::Red && self.membership.is_term_starting(context.now) {
+                    let error = Error::unavailable("the coordinator has just been elected");
+                    return drop(sender.send(Err(error)));
+                }
+                let json = serde_json::to_string(&status).expect("a status has only string keys");
                 return drop(sender.send(Ok(AdministrationReply::Status(json))));
             }
             Administration::CreateIndex { definition, token } => self

@@ -12,6 +12,7 @@ use freshdex_core::Result;
 use freshdex_runtime::{TaskHandle, Time};
 
 use super::candidacy::{CANDIDACY_DELAY, get_candidacy_delay, has_claim_quorum};
+use super::challenge::{CHALLENGE_DELAY, Challenge, ChallengeExchange};
 use super::lease::{LEASE_DURATION, LeaseObserver, LeaseParameters};
 use super::losses::Losses;
 use super::message::{Grant, LeaseHeartbeat};
@@ -56,6 +57,7 @@ pub(crate) struct Candidate {
     coordinator: Option<Coordinator>,
     observer: LeaseObserver,
     registry: Registry,
+    challenges: ChallengeExchange,
     losses: Losses,
     /// What this node has read since the last heartbeat; the inner `None` means that the cluster is new.
     stored: Option<Option<DurableState>>,
@@ -66,6 +68,7 @@ pub(crate) struct Candidate {
     release: Option<TaskHandle>,
     is_voter: bool,
     pong_times: BTreeMap<NodeId, Time>,
+    start_time: Time,
     suspicion_time: Time,
     candidacy_time: Time,
     next_read_time: Time,
@@ -84,6 +87,7 @@ impl Candidate {
             coordinator: None,
             observer: LeaseObserver::new(context.lease_now, process_ids.collect()),
             registry: Registry::new(host.clone()),
+            challenges: ChallengeExchange::default(),
             losses: Losses::default(),
             stored: None,
             read: None,
@@ -92,6 +96,7 @@ impl Candidate {
             release: None,
             is_voter: false,
             pong_times: BTreeMap::new(),
+            start_time: context.now,
             suspicion_time: Time::ZERO,
             candidacy_time: Time::ZERO,
             next_read_time: Time::ZERO,
@@ -223,6 +228,11 @@ impl Candidate {
         let mut coordinator =
             Coordinator::new(self.host.clone(), context, election, self.losses.clone());
         coordinator.announce_durable_state(context);
+        self.registry
+            .delete_stale_registrations(context, &supporters);
+        coordinator
+            .membership
+            .set_electors([&supporters[..], &[context.node_id]].concat());
         for node_id in supporters {
             coordinator.invite_node(context, node_id);
         }
@@ -241,6 +251,7 @@ impl Candidate {
             }
             None => {}
         }
+        self.challenges.poll_read(context, coordinator);
         coordinator.poll_coordinator(context);
         if let Some(reason) = coordinator.find_resignation_reason(context) {
             self.candidacy_time = context.now + CANDIDACY_DELAY;
@@ -341,19 +352,37 @@ impl Candidate {
             let state = &durable.state;
             let record = &durable.record.value;
             let has_quorum = has_claim_quorum(context, durable, &reachable_ids);
-            if !has_quorum && self.observer.is_renewal_overdue(context.lease_now) {
+            let is_disconnected = context.get_elapsed(self.suspicion_time.max(self.start_time))
+                >= CHALLENGE_DELAY
+                && !reachable_ids.contains(&record.holder.id);
+            let is_overdue = self.observer.is_renewal_overdue(context.lease_now);
+            if is_disconnected || (!has_quorum && is_overdue) {
                 self.registry.discover_peers(context);
+            }
+            if is_disconnected && !is_overdue && !is_draining && reachable_ids.len() > 1 {
+                let challenge = Challenge {
+                    term: record.term,
+                    version: record.version,
+                    node_ids: reachable_ids.clone(),
+                };
+                self.challenges.poll_write(context, &self.host, challenge);
             }
             if !record.is_released
                 && !context.poll_lease_deadline(self.observer.get_expiry_time(&record.into()))
             {
                 return;
             }
-            // A removed process may be isolated, and the cluster size may no longer include it.
+            // A removed process may be isolated, and the cluster size may no longer include it. A group of them
+            // that outnumbers the members is the larger side.
             let is_member = state.members.values().any(|member| {
                 member.name == context.endpoint.member.name || self.observer.has_process(member.id)
             });
-            if !(has_quorum && is_member) && self.observer.get_probe_count() < MINORITY_PROBE_COUNT
+            let outsiders = reachable_ids
+                .iter()
+                .filter(|id| !state.members.contains_key(id));
+            let is_eligible = is_member || outsiders.count() > state.members.len();
+            if !(has_quorum && is_eligible)
+                && self.observer.get_probe_count() < MINORITY_PROBE_COUNT
             {
                 return;
             }

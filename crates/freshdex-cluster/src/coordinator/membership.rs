@@ -22,6 +22,9 @@ const RESTART_TIMEOUT: Duration = TIMINGS.restart_timeout;
 /// Even a member that was silent before the election gets this long to report to the new coordinator.
 const ELECTION_GRACE_PERIOD: Duration = Duration::from_millis(80);
 
+/// A new coordinator needs this long for all reports, and the owners to pass the timestamps of its predecessor.
+const TERM_START_PERIOD: Duration = Duration::from_millis(500);
+
 /// Lost nodes count toward the cluster size for this long, so that successive losses do not make a minority a quorum.
 pub(super) const CLUSTER_SIZE_RETENTION: Duration = Duration::from_secs(600);
 
@@ -30,6 +33,8 @@ pub(super) struct Membership {
     cluster_size: usize,
     /// The drained nodes that have joined again, and that `cluster_size` does not include yet.
     restarted_count: usize,
+    /// The processes whose quorum elected this coordinator. `cluster_size` includes them.
+    electors: Vec<NodeId>,
     last_removal_time: Time,
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
@@ -73,6 +78,7 @@ impl Membership {
         Self {
             cluster_size,
             restarted_count: 0,
+            electors: Vec::new(),
             last_removal_time: now,
             start_time: now,
             nodes,
@@ -98,6 +104,16 @@ impl Membership {
 
     pub(super) fn get_cluster_size(&self) -> usize {
         self.cluster_size
+    }
+
+    /// Includes running nodes that are cut off from this one.
+    pub(super) fn raise_cluster_size(&mut self, now: Time, node_count: usize) {
+        self.cluster_size = self.cluster_size.max(node_count);
+        self.last_removal_time = now;
+    }
+
+    pub(super) fn set_electors(&mut self, node_ids: Vec<NodeId>) {
+        self.electors = node_ids;
     }
 
     /// Returns whether half of the cluster keeps the lease. After a drain, it is the remainder of a majority.
@@ -173,7 +189,9 @@ impl Membership {
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
                 self.returned_nodes.push(member.id);
             }
-            if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss)) {
+            if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss))
+                && !self.electors.contains(&member.id)
+            {
                 self.restarted_count += 1;
             }
             // After a restart of all nodes, no one remembers a loss.
@@ -218,6 +236,11 @@ impl Membership {
     /// Returns whether the members have had the time to report to this coordinator.
     pub(super) fn is_informed(&self, now: Time) -> bool {
         now >= self.start_time + ELECTION_GRACE_PERIOD
+    }
+
+    /// Returns whether a shard may lack an owner or a read timestamp only because the election was so recent.
+    pub(super) fn is_term_starting(&self, now: Time) -> bool {
+        now < self.start_time + TERM_START_PERIOD
     }
 
     fn is_silent(&self, now: Time, node_id: NodeId, timeout: Duration) -> bool {

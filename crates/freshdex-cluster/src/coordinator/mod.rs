@@ -4,6 +4,7 @@ pub(crate) mod administration;
 mod ancestors;
 mod candidacy;
 mod catalog_changes;
+mod challenge;
 mod collector;
 mod confirmation;
 mod departures;

@@ -25,6 +25,9 @@ use crate::rpc::Context;
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(400);
 
+/// A process that has not answered before an election has this long to join with its registration.
+const STALE_REGISTRATION_DELAY: Duration = Duration::from_secs(1);
+
 /// The delay between two lookups of one process doubles within this range.
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(25);
 const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(1600);
@@ -47,6 +50,7 @@ pub(super) struct Registry {
     next_discovery_time: Time,
     /// Registered processes that the state does not name.
     discovered: Vec<NodeDescriptor>,
+    deletion: Option<StoreTask<()>>,
     /// Set while a member has this process's name.
     name_warning_time: Option<Time>,
 }
@@ -85,6 +89,7 @@ impl Registry {
             discovery: None,
             next_discovery_time: Time::ZERO,
             discovered: Vec::new(),
+            deletion: None,
             name_warning_time: None,
         }
     }
@@ -170,6 +175,21 @@ impl Registry {
             let records = join_all(reads).await.into_iter().flatten().flatten();
             records.map(|record| record.value.into()).collect()
         }));
+    }
+
+    /// Deletes the discovered registrations, except those of `running_ids`. Terms that end before their first periodic
+    /// collection would accumulate them, and each costs every node a handshake per ping in the next election.
+    pub(super) fn delete_stale_registrations(&mut self, context: &Context, running_ids: &[NodeId]) {
+        let paths: Vec<_> = (self.discovered.iter())
+            .filter(|node| !running_ids.contains(&node.id))
+            .map(|node| get_path(context, node.id))
+            .collect();
+        if !paths.is_empty() {
+            self.deletion = Some(StoreTask::spawn(&self.host, |host| async move {
+                host.runtime.sleep(STALE_REGISTRATION_DELAY).await;
+                host.control_store.delete_objects(&paths).await;
+            }));
+        }
     }
 
     pub(super) fn poll_registry(&mut self, context: &Context) {

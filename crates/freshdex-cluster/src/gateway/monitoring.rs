@@ -5,16 +5,21 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshdex_core::service::{ClusterStatus, Health, ReportSource, ShardStatus, TierStatistics};
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::{Error, Result, Timestamp};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Gateway;
 use crate::catalog::{ClusterState, NodeDescriptor};
+use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::rpc::{Alternative, Request, RequestKind};
 
 /// Below the status page's poll interval, so that a frozen node does not delay the figures of the others.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(800);
+
+/// A request for the status is repeated for this long, which covers a planned change of coordinator.
+const STATUS_RETRY_PERIOD: Duration = Duration::from_millis(1400);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(25);
 
 /// To any node: the text of its [`ReportSource`].
 #[derive(Serialize, Deserialize)]
@@ -57,8 +62,28 @@ impl Gateway {
             .ok()?
     }
 
+    /// Without a coordinator, or while this node is not a member, the cluster is red from here.
+    pub(super) async fn fetch_cluster_status(&self) -> Result<ClusterStatus> {
+        let start_time = self.runtime.get_time();
+        loop {
+            let state = self.endpoint.state.load_full();
+            if !state.members.contains_key(&self.endpoint.member.id)
+                || self.runtime.get_elapsed(start_time) >= STATUS_RETRY_PERIOD
+            {
+                return Ok(self.create_outage_status(&state));
+            }
+            if let Ok(AdministrationReply::Status(json)) =
+                self.call_coordinator(Administration::GetStatus).await
+            {
+                return serde_json::from_str(&json)
+                    .map_err(|error| Error::internal(format!("malformed status: {error}")));
+            }
+            self.runtime.sleep(STATUS_RETRY_DELAY).await;
+        }
+    }
+
     /// Returns the status while this node has no coordinator: the shards of `state` exist, and none can be used.
-    pub(super) fn create_outage_status(&self, state: &ClusterState) -> ClusterStatus {
+    fn create_outage_status(&self, state: &ClusterState) -> ClusterStatus {
         let shards = state
             .list_visible_indexes()
             .flat_map(|index| index.list_placements())

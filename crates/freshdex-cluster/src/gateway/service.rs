@@ -35,7 +35,10 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 
 impl Gateway {
-    async fn call_coordinator(&self, request: Administration) -> Result<AdministrationReply> {
+    pub(super) async fn call_coordinator(
+        &self,
+        request: Administration,
+    ) -> Result<AdministrationReply> {
         let coordinator = self.endpoint.state.load().coordinator;
         self.endpoint
             .call_node(
@@ -346,17 +349,8 @@ impl Service for Gateway {
             .map(drop)
     }
 
-    /// Without a coordinator, or while this node is not a member, the cluster is red from here.
     async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        let state = self.endpoint.state.load_full();
-        if state.members.contains_key(&self.endpoint.member.id)
-            && let Ok(AdministrationReply::Status(json)) =
-                self.call_coordinator(Administration::GetStatus).await
-        {
-            return serde_json::from_str(&json)
-                .map_err(|error| Error::internal(format!("malformed status: {error}")));
-        }
-        Ok(self.create_outage_status(&state))
+        self.fetch_cluster_status().await
     }
 
     fn get_process_id(&self) -> ProcessId {

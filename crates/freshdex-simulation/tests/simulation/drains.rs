@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_core::service::Health;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
 use tokio::time::{sleep, timeout};
@@ -140,9 +141,7 @@ fn draining_coordinator_in_a_minority_evicts_no_majority() {
         run_directed(SEED_COUNT, create_topology(node_count), async |fixture| {
             let cluster = &fixture.workload.cluster;
             let coordinator = fixture.find_coordinator();
-            let mut majority = fixture.list_machines_except(&coordinator);
-            let mut minority = majority.split_off(node_count / 2 + 1);
-            minority.push(coordinator.process.machine);
+            let (minority, majority) = fixture.split_machines();
             let drain = timeout(
                 10 * MILLISECOND,
                 cluster.drain_node(coordinator.process.machine),
@@ -242,37 +241,148 @@ fn drain_during_another_fault_finishes_and_requests_succeed() {
     }
 }
 
-/// Isolates a minority with the coordinator between the exit and the restart of a node of the majority.
-fn check_partition_during_restart(node_count: usize) {
-    run_directed(1, create_topology(node_count), async |fixture| {
-        let cluster = &fixture.workload.cluster;
-        let coordinator = fixture.find_coordinator();
-        let mut majority = fixture.list_machines_except(&coordinator);
-        let mut minority = majority.split_off(node_count / 2 + 1);
+impl Fixture {
+    /// Returns the largest minority that has the coordinator, and the other machines.
+    fn split_machines(&self) -> (Vec<usize>, Vec<usize>) {
+        let coordinator = self.find_coordinator();
+        let mut majority = self.list_machines_except(&coordinator);
+        let mut minority = majority.split_off(majority.len().div_ceil(2) + 1);
         minority.push(coordinator.process.machine);
-        fixture.stop_node(majority[0], 5 * SECOND).await?;
-        cluster
-            .network
-            .add_partition(&minority, &majority, LOSS, 15 * SECOND);
-        cluster.start_node(majority[0]);
-        sleep(10 * SECOND).await;
+        (minority, majority)
+    }
+
+    /// Checks for 6 s that the nodes outside `isolated` serve, without an election.
+    async fn check_stable_service(&self, isolated: &[usize]) -> Result<()> {
+        let election_count = self.sum_counters("elections").await;
+        for _ in 0..6 {
+            self.check_requests_succeed(isolated, 3 * SECOND).await?;
+            sleep(SECOND).await;
+        }
         ensure!(
-            !coordinator.is_coordinator(),
-            "known issue: the minority keeps the lease"
+            self.sum_counters("elections").await == election_count,
+            "another election followed while {isolated:?} were isolated"
         );
-        sleep(5 * SECOND).await;
         Ok(())
-    });
+    }
+}
+
+/// The partition starts between the exit and the restart of a node of the majority. By seed, that node is removed
+/// before the partition, restarts after the removal of the others, or returns under a new name.
+#[test]
+fn majority_takes_over_if_a_partition_starts_during_a_restart() {
+    for node_count in 3..=5 {
+        run_directed(
+            2 * SEED_COUNT,
+            create_topology(node_count),
+            async |fixture| {
+                let cluster = &fixture.workload.cluster;
+                let (minority, mut majority) = fixture.split_machines();
+                fixture.stop_node(majority[0], 5 * SECOND).await?;
+                sleep(2 * SECOND * (fixture.seed % 2) as u32).await;
+                majority[0] += node_count * (fixture.seed / 4 % 2) as usize;
+                let partition_end = sleep(25 * SECOND);
+                cluster
+                    .network
+                    .add_partition(&minority, &majority, LOSS, 25 * SECOND);
+                sleep(3 * SECOND * (fixture.seed / 2 % 2) as u32).await;
+                cluster.start_node(majority[0]);
+                sleep(5 * SECOND).await;
+                fixture.check_stable_service(&minority).await?;
+                partition_end.await;
+                cluster.wait_until_green().await.map(drop)
+            },
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the minority keeps the lease")]
-fn known_issue_one_of_three_nodes_keeps_the_lease_during_a_restart() {
-    check_partition_during_restart(3);
+fn half_of_a_cluster_keeps_the_lease_if_a_partition_starts_during_a_restart() {
+    for node_count in [2, 4] {
+        run_directed(SEED_COUNT, create_topology(node_count), async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let coordinator = fixture.find_coordinator();
+            let mut isolated = fixture.list_machines_except(&coordinator);
+            let mut serving = isolated.split_off(node_count / 2);
+            serving.push(coordinator.process.machine);
+            fixture.stop_node(isolated[0], 5 * SECOND).await?;
+            let partition_end = sleep(15 * SECOND);
+            cluster
+                .network
+                .add_partition(&isolated, &serving, LOSS, 15 * SECOND);
+            cluster.start_node(isolated[0]);
+            fixture.check_stable_service(&isolated).await?;
+            partition_end.await;
+            Ok(())
+        });
+    }
+}
+
+/// The majority has no store, is paused or is down for so long that the minority takes over.
+#[test]
+fn majority_that_returns_during_a_partition_replaces_the_minority() {
+    for node_count in 3..=5 {
+        run_directed(SEED_COUNT, create_topology(node_count), async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let (minority, majority) = fixture.split_machines();
+            let partition_end = sleep(30 * SECOND);
+            cluster
+                .network
+                .add_partition(&minority, &majority, LOSS, 30 * SECOND);
+            for node in majority
+                .iter()
+                .filter_map(|machine| cluster.find_node(*machine))
+            {
+                match fixture.seed % 3 {
+                    0 => fixture.block_store(vec![node.process.machine], 9 * SECOND),
+                    1 => node.process.pause_process(9 * SECOND),
+                    _ => cluster.kill_node(node.process.machine),
+                }
+            }
+            sleep(9 * SECOND).await;
+            ensure!(
+                (minority
+                    .iter()
+                    .filter_map(|machine| cluster.find_node(*machine)))
+                .any(|node| node.is_coordinator()),
+                "incomplete schedule: the minority did not take over"
+            );
+            majority
+                .iter()
+                .for_each(|machine| cluster.start_node(*machine));
+            sleep(7 * SECOND).await;
+            fixture.check_stable_service(&minority).await?;
+            partition_end.await;
+            cluster.wait_until_green().await.map(drop)
+        });
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the minority keeps the lease")]
-fn known_issue_two_of_five_nodes_keep_the_lease_during_a_restart() {
-    check_partition_during_restart(5);
+fn health_is_never_red_while_the_coordinator_drains() {
+    for node_count in 2..=5 {
+        run_directed(SEED_COUNT, create_topology(node_count), async |fixture| {
+            let coordinator = fixture.find_coordinator();
+            let gateways = fixture.list_nodes_except(&coordinator);
+            let request_statuses = async {
+                let mut requests = Vec::new();
+                for gateway in gateways.iter().cycle().take(500) {
+                    requests.push(
+                        gateway.call_node(|node| async move { node.get_cluster_status().await }),
+                    );
+                    sleep(10 * MILLISECOND).await;
+                }
+                futures::future::join_all(requests).await
+            };
+            let stop = fixture.stop_node(coordinator.process.machine, 5 * SECOND);
+            let (statuses, stop_result) = futures::join!(request_statuses, stop);
+            for status in statuses {
+                let status = status.context("the gateway has stopped")??;
+                ensure!(
+                    status.health != Health::Red,
+                    "the health is red: {status:?}"
+                );
+            }
+            stop_result
+        });
+    }
 }

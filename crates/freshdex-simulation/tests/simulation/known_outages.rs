@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::catalog::CatalogChange;
-use freshdex_core::service::{ClusterStatus, Health};
+use freshdex_core::service::ClusterStatus;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
@@ -24,28 +24,6 @@ const TOPOLOGY: Topology = Topology {
 async fn request_status(node: &NodeHandle) -> Result<ClusterStatus> {
     let request = node.call_node(|node| async move { node.get_cluster_status().await });
     Ok(request.await.context("the node has stopped")??)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a planned election is red")]
-fn known_issue_health_is_red_while_the_coordinator_drains() {
-    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
-        let machine: usize = request_status(&fixture.owner).await?.coordinator.parse()?;
-        let gateway = fixture
-            .workload
-            .cluster
-            .find_node((machine + 1) % 3)
-            .context("the node has stopped")?;
-        fixture.spawn_drain(machine);
-        for _ in 0..500 {
-            ensure!(
-                request_status(&gateway).await?.health != Health::Red,
-                "known issue: a planned election is red"
-            );
-            sleep(SECOND / 100).await;
-        }
-        Ok(())
-    });
 }
 
 #[test]
