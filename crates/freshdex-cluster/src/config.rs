@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub shard_options: ShardOptions,
     /// Lets a test of rolling upgrades stand in for the next release. That version has the formats of this one.
     pub supports_next_version: bool,
+    /// Lets a test's coordinator stand in for one of an earlier release, whose publications start after they are sent.
+    pub publication_start_delay: Duration,
 }
 
 impl Default for NodeConfig {
@@ -56,6 +58,7 @@ impl Default for NodeConfig {
             standby_replacement_delay: Duration::from_secs(60),
             shard_options: ShardOptions::default(),
             supports_next_version: false,
+            publication_start_delay: Duration::ZERO,
         }
     }
 }
