@@ -3,9 +3,10 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use freshdex_core::{EntryId, Version};
+use freshdex_core::{EntryId, Result, Version};
 
 use crate::bm25::decode_norm;
+use crate::budget::Budget;
 use crate::prefetch::PrefetchQueue;
 use crate::removal::{EntryTotals, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
@@ -38,6 +39,17 @@ impl TextSource {
     #[inline]
     pub fn estimate_token_count(&self, ordinal: u32) -> u32 {
         decode_norm(self.get_norm(ordinal))
+    }
+
+    /// Returns the exact number of tokens of an entry.
+    pub(crate) fn count_tokens(&self, ordinal: u32, budget: &Budget) -> Result<u64> {
+        Ok(match self {
+            Self::Memtable(memtable) => {
+                memtable.get_statistics(ordinal + 1).token_count
+                    - memtable.get_statistics(ordinal).token_count
+            }
+            Self::Segment(segment) => segment.load_token_counts(budget)?[ordinal as usize].into(),
+        })
     }
 
     /// Appends the entry of each of `ordinals`.

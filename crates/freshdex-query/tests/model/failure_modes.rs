@@ -468,3 +468,31 @@ fn score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete() {
     assert_ne!(collect_statistics(&request, true), sampled);
     assert_eq!(collect_statistics(&request, false), sampled);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a flush changes the scores")]
+fn known_issue_flush_changes_a_score_cursor_until_the_upgrade_is_complete() {
+    let mut harness = Harness::new(0, 0);
+    let build_row = |index| build_write(OperationKind::Index, index, json!({"title": "kettle"}));
+    harness.apply_writes(&Vec::from_iter((0..5000).map(build_row)));
+    harness.flush_memtables();
+    harness.apply_writes(&Vec::from_iter((5000..7000).map(build_row)));
+    harness.apply_writes(&Vec::from_iter((0..5000).step_by(3).map(build_delete)));
+    let mut request = build_request(build_match("kettle"), 1);
+    request.sort = vec![build_sort_key("price", true); 2];
+    request.sort[0].target = SortTarget::Score;
+    let collect_statistics = |harness: &Harness| {
+        let budget = Budget::unlimited().with_stable_frequencies(false);
+        let snapshot = harness.get_view(Role::Owner).snapshot;
+        format!(
+            "{:?}",
+            collect_text_statistics(&snapshot, &request, &budget).unwrap()
+        )
+    };
+    let expected = collect_statistics(&harness);
+    harness.flush_memtables();
+    assert!(
+        collect_statistics(&harness) == expected,
+        "known issue: a flush changes the scores"
+    );
+}

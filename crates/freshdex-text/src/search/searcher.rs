@@ -42,6 +42,7 @@ pub struct TextSearcher<'a> {
     pub(super) statistics: FieldStatistics,
     /// The number of entries with at least one token, dead ones included.
     pub(super) stored_document_count: u64,
+    live_totals: EntryTotals,
     pub(super) is_repeatable: bool,
     pub(super) has_exact_frequencies: bool,
     given_statistics: Option<&'a TokenStatistics>,
@@ -88,6 +89,7 @@ impl<'a> TextSearcher<'a> {
             is_live: Rc::new(is_live),
             statistics,
             stored_document_count: stored_totals.document_count,
+            live_totals: field.live_totals,
             is_repeatable: false,
             has_exact_frequencies: false,
             given_statistics: None,
@@ -116,13 +118,20 @@ impl<'a> TextSearcher<'a> {
         }
     }
 
-    /// If `is_stable`, document frequencies are counted instead of sampled, so that no flush or merge changes them. A
-    /// repeatable searcher keeps its samples, because its sources never change.
-    pub fn with_stable_frequencies(self, is_stable: bool) -> Self {
-        Self {
-            has_exact_frequencies: is_stable && !self.is_repeatable,
-            ..self
+    /// If `is_stable`, document frequencies and the average length are counted instead of estimated, so that no flush or
+    /// merge changes them. A repeatable searcher keeps its estimates, because its sources never change.
+    pub fn with_stable_frequencies(mut self, is_stable: bool) -> Self {
+        self.has_exact_frequencies = is_stable && !self.is_repeatable;
+        if self.has_exact_frequencies && self.statistics.document_count < self.stored_document_count
+        {
+            let errors = (self.views.iter())
+                .map(|view| view.sum_rounding_errors(&*self.is_live, &self.budget));
+            // The budget retains a failure.
+            let omitted_count = errors.sum::<Result<u64>>().unwrap_or_default();
+            self.statistics.token_count = self.live_totals.rounded_token_count + omitted_count;
+            self.bm25 = Bm25::new(self.statistics);
         }
+        self
     }
 
     /// Skips the counting of live entries, which makes the weights of terms arbitrary.

@@ -1,8 +1,9 @@
 //! A source as of a searcher's snapshot.
 
-use freshdex_core::{EntryId, Version};
+use freshdex_core::{EntryId, Result, Version};
 
 use crate::TextSource;
+use crate::budget::Budget;
 use crate::postings::ImpactScale;
 use crate::prefetch::PrefetchQueue;
 use crate::removal::{GROUP_LENGTH, Marks, RemovalGroup};
@@ -71,6 +72,41 @@ impl<'a> SourceView<'a> {
     pub fn is_entry_live(&self, ordinal: u32, is_live: &dyn Fn(EntryId) -> bool) -> bool {
         let marks = self.load_marks(ordinal / GROUP_LENGTH);
         marks.is_entry_live(ordinal, || is_live(self.source.get_entry(ordinal)))
+    }
+
+    /// Returns the number of tokens of the live entries that their norms omit.
+    pub fn sum_rounding_errors(
+        &self,
+        is_live: &dyn Fn(EntryId) -> bool,
+        budget: &Budget,
+    ) -> Result<u64> {
+        let stored_count = self.source.get_statistics(self.visible_count).token_count;
+        let mut sum = stored_count.saturating_sub(
+            self.source
+                .get_totals(self.visible_count)
+                .rounded_token_count,
+        );
+        for start in (0..self.visible_count).step_by(GROUP_LENGTH as usize) {
+            if sum == 0 {
+                break;
+            }
+            let marks = self.load_marks(start / GROUP_LENGTH);
+            let mut mask = marks.mask;
+            budget.charge_work(1 + mask.count_ones() as usize)?;
+            while mask != 0 {
+                let ordinal = start + mask.trailing_zeros();
+                mask &= mask - 1;
+                if ordinal < self.visible_count
+                    && !marks.is_entry_live(ordinal, || is_live(self.source.get_entry(ordinal)))
+                {
+                    let token_count = self.source.count_tokens(ordinal, budget)?;
+                    sum -= token_count
+                        .saturating_sub(self.source.estimate_token_count(ordinal).into())
+                        .min(sum);
+                }
+            }
+        }
+        Ok(sum)
     }
 
     /// If the whole group of `ordinal` is dead, returns the first ordinal after it and the dead groups that follow it.

@@ -5,6 +5,7 @@
 
 mod dictionary;
 mod footer;
+mod lengths;
 mod renumbering;
 mod summary;
 mod writer;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use dictionary::{Dictionary, compute_dictionary_size_bytes};
 use footer::{FOOTER_BYTES, Footer};
 use freshdex_core::{EntryId, Error, Result, Version};
+use lengths::EntryLengths;
 use summary::EntrySummary;
 pub use writer::write_segment;
 
@@ -33,6 +35,7 @@ pub struct TextSegment {
     bytes: Bytes,
     footer: Footer,
     summary: OnceLock<EntrySummary>,
+    lengths: EntryLengths,
 }
 
 impl TextSegment {
@@ -62,6 +65,7 @@ impl TextSegment {
             bytes,
             footer,
             summary: OnceLock::new(),
+            lengths: EntryLengths::default(),
         })
     }
 

@@ -1,0 +1,64 @@
+//! The exact token count of each entry. A segment stores only rounded ones, so they are summed from its postings on demand.
+
+use std::sync::{Mutex, OnceLock};
+
+use freshdex_core::Result;
+
+use super::{ENTRY_BYTES, TextSegment};
+use crate::budget::Budget;
+use crate::postings::positions::read_frequency;
+use crate::postings::{BATCH_CAPACITY, Cursor, PositionReader, Postings};
+
+#[derive(Default)]
+pub struct EntryLengths {
+    /// By ordinal.
+    complete: OnceLock<Vec<u32>>,
+    /// Lets a search continue where a cancelled one has stopped.
+    partial: Mutex<PartialSums>,
+}
+
+#[derive(Default)]
+struct PartialSums {
+    /// The size of the term records that `token_counts` includes.
+    scanned_bytes: usize,
+    token_counts: Vec<u32>,
+}
+
+impl TextSegment {
+    /// Returns the token count of each entry. The first call reads all postings.
+    pub(crate) fn load_token_counts(&self, budget: &Budget) -> Result<&[u32]> {
+        let EntryLengths { complete, partial } = &self.lengths;
+        let entry_count = self.footer.entry_count as usize;
+        loop {
+            if let Some(token_counts) = complete.get() {
+                return Ok(token_counts);
+            }
+            let mut sums = partial.lock().expect("the postings are well-formed");
+            let offset = entry_count * ENTRY_BYTES + sums.scanned_bytes;
+            if offset >= self.footer.terms_end as usize {
+                complete.get_or_init(|| std::mem::take(&mut sums.token_counts));
+                continue;
+            }
+            let (_, postings_offset) = self.read_term(offset);
+            let postings = self.read_postings(postings_offset);
+            sums.token_counts.resize(entry_count, 0);
+            add_frequencies(&postings, &mut sums.token_counts, budget);
+            sums.scanned_bytes += postings_offset + postings.get_size_bytes() - offset;
+            drop(sums);
+            budget.charge_work(postings.get_size_bytes())?;
+        }
+    }
+}
+
+fn add_frequencies(postings: &Postings, token_counts: &mut [u32], budget: &Budget) {
+    let mut cursor = Cursor::new(postings);
+    let mut positions = PositionReader::new(postings, budget);
+    let mut ordinals = [0; BATCH_CAPACITY];
+    let mut index = 0;
+    while let length @ 1.. = cursor.read_ordinals(&mut ordinals) {
+        for &ordinal in &ordinals[..length] {
+            token_counts[ordinal as usize] += read_frequency(positions.seek_posting(index)).0;
+            index += 1;
+        }
+    }
+}
