@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::point_in_time::{list_points_in_time, search_point_in_time};
 use super::scroll::read_scroll_page;
-use super::{ContextId, PageRequest};
+use super::{ContextId, FirstIdRequest, PageRequest};
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
@@ -44,6 +44,8 @@ pub enum Call {
         action_patterns: String,
         cancels: bool,
     },
+    /// An idempotent form of [`Self::ReadScroll`] for the first id. It needs cluster version 3.
+    ReadNextPage(PageRequest, FirstIdRequest),
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -56,7 +58,9 @@ pub async fn call_process(
         return serve_call(api, call).await;
     }
     let timeout = match call {
-        Call::ReadScroll(_) | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
+        Call::ReadScroll(_) | Call::ReadNextPage(..) | Call::SearchPointInTime { .. } => {
+            HOLDER_RETURN_TIMEOUT
+        }
         _ => Duration::ZERO,
     };
     let deadline = Instant::now() + timeout;
@@ -161,7 +165,10 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
     let contexts = &api.contexts;
     let format_ids = |ids: Vec<ContextId>| Value::from_iter(ids.iter().map(ContextId::to_string));
     let body = match call {
-        Call::ReadScroll(request) => return read_scroll_page(api, request).await,
+        Call::ReadScroll(request) => return read_scroll_page(api, request, None).await,
+        Call::ReadNextPage(request, origin) => {
+            return read_scroll_page(api, request, Some(origin)).await;
+        }
         Call::SearchPointInTime {
             id,
             keep_alive,

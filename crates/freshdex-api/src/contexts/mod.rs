@@ -13,7 +13,7 @@ pub use background::BackgroundThread;
 pub use call::{Call, call_all_processes, call_process};
 pub use point_in_time::PointInTime;
 pub use registry::{ContextId, Registry};
-pub use scroll::{PageRequest, ScrollContext, ScrollId};
+pub use scroll::{FirstIdRequest, PageRequest, ScrollContext, ScrollId};
 pub use task::{Task, TaskRegistry, create_missing_task_error};
 
 #[derive(Default)]

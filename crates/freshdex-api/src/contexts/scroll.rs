@@ -1,8 +1,10 @@
 //! Scrolls. The id of a scroll names a page, so a repeated request gets the same hits and does not skip any.
 //!
 //! OpenSearch's id never changes, and some clients keep sending the first one. That id therefore always means the next
-//! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails.
+//! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. After the last
+//! page no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -21,6 +23,9 @@ use crate::error::ApiError;
 use crate::handlers::write_search_response;
 use crate::response::Response;
 use crate::search::{ResponseFormat, Search};
+
+/// A scroll recognizes the duplicates of this many requests with its first id.
+const MAX_REMEMBERED_REQUEST_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ScrollId {
@@ -57,18 +62,30 @@ pub struct PageRequest {
     pub is_total_integer: bool,
 }
 
+/// One HTTP request with the first id, which a node may forward several times.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct FirstIdRequest {
+    /// Random.
+    pub request_id: u64,
+    pub is_connection_reused: bool,
+}
+
 pub struct ScrollContext {
     index: Index,
     scroll: Box<dyn Scroll>,
     format: ResponseFormat,
     hit_limit: u32,
-    /// The response without its hits. Only the first page has aggregations.
+    /// The response without its hits. The first page takes its aggregations.
     summary: SearchResponse,
     /// The page at the position of `scroll`.
     page_number: u64,
     /// The size of that page, once it was returned.
     returned_hit_count: Option<usize>,
     has_repeated_first_id: bool,
+    /// The latest one is first.
+    first_id_requests: VecDeque<FirstIdRequest>,
+    /// Whether the first id has only come on new connections since it returned hits on a reused one.
+    has_reconnected: bool,
 }
 
 impl ScrollContext {
@@ -97,6 +114,8 @@ impl ScrollContext {
             page_number: 0,
             returned_hit_count: None,
             has_repeated_first_id: false,
+            first_id_requests: VecDeque::new(),
+            has_reconnected: false,
         })
     }
 
@@ -113,7 +132,6 @@ impl ScrollContext {
             self.scroll.skip_hits(hit_count);
             self.page_number += 1;
             self.has_repeated_first_id = id.is_first() && self.page_number > 1;
-            self.summary.aggregations.clear();
         }
         if !id.is_first() && id.page_number != self.page_number {
             return Err(ApiError::illegal_argument(format!(
@@ -123,13 +141,34 @@ impl ScrollContext {
         Ok(())
     }
 
+    /// Like [`Self::move_to_page`], unless `request` has moved the scroll already.
+    fn move_once(&mut self, id: ScrollId, request: FirstIdRequest) -> Result<(), ApiError> {
+        let previous = self.first_id_requests.front();
+        if previous == Some(&request) {
+            return Ok(());
+        }
+        if self.first_id_requests.contains(&request) {
+            return Err(ApiError::illegal_argument(
+                "the scroll has served a later request",
+            ));
+        }
+        let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
+            && self.returned_hit_count > Some(0);
+        self.has_reconnected =
+            !request.is_connection_reused && (self.has_reconnected || has_lost_connection);
+        self.first_id_requests.push_front(request);
+        self.first_id_requests
+            .truncate(MAX_REMEMBERED_REQUEST_COUNT);
+        self.move_to_page(id)
+    }
+
+    /// Returns the page at the position of the scroll.
     pub async fn read_page(
         &mut self,
         api: &Api,
         request: PageRequest,
         start_time: Instant,
     ) -> Result<Response, ApiError> {
-        self.move_to_page(request.id)?;
         let mut quota = SourceQuota::new(&api.response_budget, self.hit_limit as usize)?;
         let hits = loop {
             match self
@@ -144,11 +183,17 @@ impl ScrollContext {
             }
         };
         let hit_count = hits.len();
+        if hit_count == 0 && self.has_reconnected {
+            let cause = "its first id was repeated after a reconnect, which may have skipped the last page; \
+                         send the id of the last response";
+            return Err(request.id.context_id.create_lost_error(cause).into());
+        }
         if self.page_number == 0 && self.format.is_sorted_by_score() {
             self.summary.max_score = hits.first().and_then(|hit| hit.score);
         }
         let page = SearchResponse {
             hits,
+            aggregations: std::mem::take(&mut self.summary.aggregations),
             ..self.summary.clone()
         };
         let format = self
@@ -182,15 +227,17 @@ impl ScrollContext {
 pub(super) async fn read_scroll_page(
     api: &Api,
     request: PageRequest,
+    origin: Option<FirstIdRequest>,
 ) -> Result<Response, ApiError> {
     let replace_keep_alive = |current| request.keep_alive.unwrap_or(current);
     let context = api
         .contexts
         .scrolls
         .use_context(request.id.context_id, replace_keep_alive)?;
-    context
-        .lock()
-        .await
-        .read_page(api, request, Instant::now())
-        .await
+    let mut context = context.lock().await;
+    match origin {
+        Some(origin) => context.move_once(request.id, origin)?,
+        None => context.move_to_page(request.id)?,
+    }
+    context.read_page(api, request, Instant::now()).await
 }

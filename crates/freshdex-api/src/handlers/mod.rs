@@ -54,6 +54,8 @@ pub struct Request<'a> {
     pub body: Bytes,
     pub start_time: Instant,
     pub is_disconnected: Arc<AtomicBool>,
+    /// Whether the connection has carried an earlier request.
+    pub is_connection_reused: bool,
     /// The class under which the request is measured. A search refines it once its query is parsed.
     pub class: &'a mut RequestClass,
     /// A cached index that a read has used.
@@ -197,6 +199,7 @@ impl<'a> Request<'a> {
             body: Bytes::new(),
             start_time: Instant::now(),
             is_disconnected: Arc::default(),
+            is_connection_reused: false,
             class,
             unconfirmed_index: None,
             lookup: IndexLookup::default(),

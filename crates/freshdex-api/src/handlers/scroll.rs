@@ -1,9 +1,11 @@
 //! The endpoints of scrolls and points in time.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::{create_unsupported_error, parse_duration};
+use freshdex_core::pinned_index::HOLDER_RETURN_TIMEOUT;
 use http::StatusCode;
 use serde_json::{Value, json};
 
@@ -12,14 +14,16 @@ use super::search::parse_search_request;
 use crate::access::{Role, check_role};
 use crate::budget::check_overdraft;
 use crate::contexts::{
-    Call, ContextId, PageRequest, PointInTime, ScrollContext, ScrollId, call_all_processes,
-    call_process,
+    Call, ContextId, FirstIdRequest, PageRequest, PointInTime, ScrollContext, ScrollId,
+    call_all_processes, call_process,
 };
 use crate::error::ApiError;
 use crate::limits::{MAX_CLOSED_CONTEXT_COUNT, MAX_KEEP_ALIVE, check_limit};
 use crate::response::{Response, create_json_response};
 use crate::route::Endpoint;
 use crate::search::parse_optional_object;
+
+const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 fn parse_keep_alive(
     name: &str,
@@ -95,34 +99,73 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
     let [id, keep_alive] = read_members(request, ["scroll_id", "scroll"])?;
     let id = id.ok_or_else(|| ApiError::failed_validation("[scroll_id] is missing"))?;
     let id = parse_id("scroll_id", &id, ScrollId::parse_text)?;
-    let call = Call::ReadScroll(PageRequest {
+    let page_request = PageRequest {
         id,
         keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
         is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
-    });
-    let process_id = id.context_id.process_id;
-    let read = request.run_until_abandoned(call_process(request.api, process_id, call));
+    };
     if !id.is_first() {
-        return read.await;
+        let call = Call::ReadScroll(page_request);
+        let read = call_process(request.api, id.context_id.process_id, call);
+        return request.run_until_abandoned(read).await;
     }
     check_overdraft(&request.api.response_budget)?;
-    // An absent process may still receive an earlier attempt, which then moves the scroll before this one.
-    let is_holder_absent = !request.api.service.list_process_ids().contains(&process_id);
+    let read = request.run_until_abandoned(read_next_page(request, page_request));
     // A page that is abandoned does not count as returned, so the client's repetition gets it.
     match request.run_while_connected(read).await? {
         // The scroll may have moved, and a repetition with this id would move it again.
         Err(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => {
             Err(id.context_id.create_lost_error(&error.reason).into())
         }
-        Ok(response) if is_holder_absent && is_later_page(&response, id) => {
-            let reason = "a request that was repeated during the absence of its node may have skipped a page";
-            Err(id.context_id.create_lost_error(reason).into())
-        }
         result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
             ..result?
         }),
     }
+}
+
+/// Serves the first id of a scroll. It repeats a failed call if the scroll's process recognizes duplicates.
+async fn read_next_page(
+    request: &Request<'_>,
+    page_request: PageRequest,
+) -> Result<Response, ApiError> {
+    let service = &request.api.service;
+    let id = page_request.id;
+    let process_id = id.context_id.process_id;
+    let is_idempotent = service.get_cluster_version() >= ClusterVersion::V3;
+    let origin = FirstIdRequest {
+        request_id: rand::random(),
+        is_connection_reused: request.is_connection_reused,
+    };
+    let call = match is_idempotent {
+        true => Call::ReadNextPage(page_request, origin),
+        false => Call::ReadScroll(page_request),
+    };
+    let deadline = Instant::now() + HOLDER_RETURN_TIMEOUT;
+    // An absent process may still receive an earlier request of the client, which then moves the scroll before this one.
+    let mut was_holder_absent = !service.list_process_ids().contains(&process_id);
+    loop {
+        match call_process(request.api, process_id, call.clone()).await {
+            Err(error)
+                if error.status == StatusCode::SERVICE_UNAVAILABLE
+                    && is_idempotent
+                    && Instant::now() < deadline =>
+            {
+                was_holder_absent = true;
+                tokio::time::sleep(FORWARDING_RETRY_DELAY).await;
+            }
+            Ok(response) if was_holder_absent && may_skip_page(&response, id) => {
+                let reason = "a request that was repeated during the absence of its node may have skipped a page";
+                return Err(id.context_id.create_lost_error(reason).into());
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Returns whether the client can miss a page after `response`, if an unanswered call has moved the scroll.
+fn may_skip_page(response: &Response, id: ScrollId) -> bool {
+    response.status == StatusCode::TOO_MANY_REQUESTS || is_later_page(response, id)
 }
 
 /// Returns whether `response` is a page after the one that `id` names. `_scroll_id` is the last member of a page.

@@ -68,6 +68,8 @@ pub struct Connection {
     is_keep_alive: bool,
     is_head_request: bool,
     step_count: u8,
+    /// Whether a response has been sent.
+    pub is_reused: bool,
     traffic: Traffic,
     /// Set when the input ends during [`Self::run_watched`].
     pub is_disconnected: Arc<AtomicBool>,
@@ -83,6 +85,7 @@ impl Connection {
             is_keep_alive: false,
             is_head_request: false,
             step_count: 0,
+            is_reused: false,
             traffic: Traffic::default(),
             is_disconnected: Arc::default(),
         }
@@ -316,6 +319,7 @@ impl Connection {
 
     /// Sends `response`, and returns whether another request can follow. With `is_last`, none does.
     pub async fn send_response(&mut self, response: Response, is_last: bool) -> io::Result<bool> {
+        self.is_reused = true;
         let is_reusable = self.is_keep_alive && self.is_body_finished() && !is_last;
         let body = if self.is_head_request {
             &[]

@@ -15,8 +15,8 @@ use freshdex_core::operation::{
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    ClusterStatus, Health, Index, MemberList, NodeStatistics, ProcessId, Service, ShardOperations,
-    ShardStatus, TierStatistics, WriteOrigin,
+    CallHandler, ClusterStatus, Health, Index, MemberList, NodeStatistics, ProcessId, Service,
+    ShardOperations, ShardStatus, TierStatistics, WriteOrigin,
 };
 use freshdex_core::value::{extract_field_values, write_source_json};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema, Timestamp};
@@ -40,6 +40,9 @@ pub struct State {
     pub is_partitioned: bool,
     /// The results of the next calls to process 1, which only `fetch_members` lists, and only while there are some.
     pub call_replies: VecDeque<Result<bytes::Bytes>>,
+    /// Makes `list_process_ids` list process 1 too.
+    pub knows_other_process: bool,
+    pub call_handler: Option<CallHandler>,
     pub write_origins: Vec<WriteOrigin>,
     /// The operations of the first shard of each write, refused ones included.
     pub write_attempts: Vec<bytes::Bytes>,
@@ -476,6 +479,14 @@ impl Service for MockService {
                 .chain([(0, absence_revision)])
                 .collect(),
         })
+    }
+
+    fn list_process_ids(&self) -> Vec<ProcessId> {
+        (0..=self.state.lock().knows_other_process.into()).collect()
+    }
+
+    fn set_call_handler(&self, handler: CallHandler) {
+        self.state.lock().call_handler = Some(handler);
     }
 
     async fn call_process(&self, _: ProcessId, _: bytes::Bytes) -> Result<bytes::Bytes> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshdex_api::ApiArgs;
 use freshdex_core::Result;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::pinned_index::{PinnedIndex, Scroll};
 use freshdex_core::search::{Hit, SearchRequest, SearchResponse};
 use serde_json::Value;
@@ -107,6 +108,22 @@ async fn page_whose_client_has_timed_out_is_returned_to_the_repetition() {
 }
 
 #[tokio::test]
+async fn first_scroll_id_does_not_skip_the_last_page_after_a_reconnect() {
+    // The second client has read the empty page before it reconnects.
+    for (page_count, expected_status) in [(1, 404), (2, 200)] {
+        let (server, request_line) = open_scroll().await;
+        let format_request = |line| format!("{line} HTTP/1.1\r\nHost: localhost\r\n");
+        let mut requests = vec![format_request("GET /")];
+        requests.extend(vec![format_request(&request_line); page_count]);
+        let text = requests.join("\r\n") + "Connection: close\r\n\r\n";
+        read_until_closed(send_text(&server, &text).await).await;
+        let response = server.send_request(&request_line, "").await;
+        response.expect_json(expected_status);
+    }
+}
+
+/// A loop of `curl` commands that keeps the first id sends the same requests, and needs the empty page.
+#[tokio::test]
 #[should_panic(expected = "known issue: the last page is skipped")]
 async fn known_issue_first_scroll_id_skips_a_last_page_that_was_lost_in_transit() {
     let (server, request_line) = open_scroll().await;
@@ -177,16 +194,40 @@ async fn first_scroll_id_skips_no_page_after_an_absence_of_its_node() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the scroll is reported as lost")]
-async fn known_issue_first_scroll_id_is_not_forwarded_again_after_a_failed_call() {
+async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates() {
     let server = TestServer::start().await;
-    let error = freshdex_core::Error::unavailable("the node does not answer");
-    server.lock_state().call_replies = [Err(error), encode_page_reply(1)].into();
-    let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
-    assert!(server.lock_state().call_replies.len() < 2);
-    assert!(
-        response.status != 404,
-        "known issue: the scroll is reported as lost"
+    server.lock_state().knows_other_process = true;
+    for (cluster_version, page_number, expected_status) in [
+        (ClusterVersion::V3, 1, 200),
+        (ClusterVersion::V3, 2, 404),
+        (ClusterVersion::V2, 1, 404),
+    ] {
+        let error = freshdex_core::Error::unavailable("the node does not answer");
+        server.lock_state().cluster_version = Some(cluster_version);
+        server.lock_state().call_replies = [Err(error), encode_page_reply(page_number)].into();
+        let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+        response.expect_json(expected_status);
+    }
+}
+
+#[tokio::test]
+async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
+    const READ_NEXT_PAGE: u32 = 7;
+    let (server, request_line) = open_scroll().await;
+    let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
+    let mut pages = Vec::new();
+    for request_id in [5_u64, 5, 6, 5] {
+        let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
+        let call =
+            postcard::to_stdvec(&(READ_NEXT_PAGE, page_request, (request_id, true))).unwrap();
+        let reply = server.lock_state().call_handler.as_ref().unwrap()(call.into());
+        let (status, body): (u16, Vec<u8>) = postcard::from_bytes(&reply.await.unwrap()).unwrap();
+        let page: Value = serde_json::from_slice(&body).unwrap();
+        pages.push((status, page["hits"]["hits"][0]["_id"] == "b"));
+    }
+    assert_eq!(
+        pages,
+        [(200, true), (200, true), (200, false), (400, false)]
     );
 }
 
