@@ -62,6 +62,37 @@ def list_template_requests() -> Iterator[Request]:
     yield Request("GET", "/ordered-rules/_mapping")
 
 
+def list_template_override_requests() -> Iterator[Request]:
+    def create_mappings(name: str) -> Json:
+        leaf = {"type": "keyword"}
+        return {
+            "_meta": {name: 1, "shared": {name: 1, "owner": name}},
+            "dynamic_templates": [{name: {"match": f"{name}*", "mapping": leaf}}],
+            "properties": {name: leaf, "object": {"properties": {name: leaf}}, f"dotted.{name}": leaf},
+        }
+
+    for order, name in enumerate(["lower", "higher"]):
+        template = {"index_patterns": ["overridden-*"], "order": order, "mappings": create_mappings(name)}
+        yield Request("PUT", f"/_template/overridden-{name}", template)
+    template = {"index_patterns": ["overridden-composable-*"], "template": {"mappings": create_mappings("composable")}}
+    yield Request("PUT", "/_index_template/overridden", template)
+    for kind in ["legacy", "composable"]:
+        for number, mappings in enumerate(
+            [{}, create_mappings("body"), {"properties": {"object.a": {"type": "long"}}}]
+        ):
+            yield create_index(f"overridden-{kind}-{number}", mappings)
+            yield Request("GET", f"/overridden-{kind}-{number}/_mapping")
+
+
+def list_object_requests() -> Iterator[Request]:
+    empty = {"type": "object"}
+    size = {"properties": {"width": {"type": "long"}, "empty": empty}}
+    yield create_index("objects", {"dynamic": False, "properties": {"empty": empty, "size": size}})
+    yield Request("GET", "/objects/_settings?filter_path=**.gc_deletes")
+    for parameters in ["version=-4&op_type=create", "op_type=create&version=-4"]:
+        yield Request("PUT", f"/objects/_doc/1?{parameters}", {})
+
+
 def list_dump_requests() -> Iterator[Request]:
     """elasticdump copies `replication.type`, which OpenSearch adds to the settings of every index."""
     yield Request("PUT", "/dumped", {"settings": {"index": {"replication": {"type": "DOCUMENT"}}}})
@@ -76,4 +107,6 @@ def list_client_cases() -> Iterator[Request]:
     yield from list_unresolved_name_requests()
     yield from list_value_requests()
     yield from list_template_requests()
+    yield from list_template_override_requests()
+    yield from list_object_requests()
     yield from list_dump_requests()

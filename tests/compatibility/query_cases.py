@@ -59,6 +59,18 @@ def create_date_histogram(field_name: str, **options: Json) -> Json:
 def list_date_searches() -> Iterator[Json]:
     for time_zone in TIME_ZONES:
         yield create_date_histogram("sold", time_zone=time_zone)
+        yield create_date_histogram("sold", time_zone=time_zone, format="date_time_no_millis")
+    for date_format in ["date_time_no_millis||date", "strict_date_time_no_millis"]:
+        yield create_date_histogram("sold", format=date_format)
+        for time_zone in ["Z", "UTC", "GMT-05:00", "America/New_York"]:
+            date = f"2026-01-02T20:00:00{time_zone}"
+            yield create_date_histogram("sold", format=date_format, time_zone=time_zone, missing=date)
+            yield {"query": {"range": {"sold": {"format": date_format, "gte": date, "lt": f"{date}||+2h"}}}}
+    # This zone's clocks advance by half an hour on the first date, and go back on the others.
+    for date in ["2026-10-04T02:45", "2026-04-05T01:45", "2026-04-05T01:45+10:30"]:
+        yield create_date_histogram(
+            "sold", calendar_interval="minute", time_zone="Australia/Lord_Howe", missing=f"{date}||/h", min_doc_count=1
+        )
     for date_format, dates in DATES.items():
         options = {"format": date_format, "time_zone": "America/New_York"}
         for date in dates:
@@ -108,6 +120,15 @@ def list_option_queries() -> Iterator[Json]:
         for operator, flag in itertools.product(operators, [False, True]):
             yield {"range": {"size": {operator: 41, flag_name: flag}}}
             yield {"range": {"size": {flag_name: flag, operator: 41}}}
+        for keys in itertools.permutations(operators, 2):
+            for values in itertools.permutations([41, 42, None], 2):
+                yield {"range": {"size": dict(zip(keys, values, strict=True))}}
+    for text in ["True", "FALSE", " true", "true"]:
+        yield from ({query_type: {"on_sale": text}} for query_type in ["term", "match", "match_bool_prefix"])
+        yield {"range": {"on_sale": {"gte": text}}}
+    # Bounds are rounded to the field's precision, so only the second range has the price 10.
+    for lower, upper in [(10, 10.0025), (10.004, 10.0065)]:
+        yield {"range": {"price": {"gte": lower, "lt": upper}}}
     clauses = [{"term": {"size": 41}}, {"term": {"size": 42}}]
     for minimum in ["-0%", "-0", "-1%", "0%", "1<-0%"]:
         yield {"bool": {"should": clauses, "minimum_should_match": minimum}}
@@ -125,10 +146,18 @@ def list_fetch_searches() -> Iterator[Json]:
     yield {"docvalue_fields": [{"field": "_id", "format": "epoch_millis"}]}
 
 
+def list_score_page_requests() -> Iterator[Request]:
+    """`max_score` is that of the page, and null after the last row."""
+    for cursor in [[1.0, "0"], [1.0, "2"]]:
+        yield Request("POST", f"/{INDEX_NAME}/_search", {"sort": ["_score", "_id"], "search_after": cursor})
+
+
 def list_parameter_requests() -> Iterator[Request]:
     path = f"/{INDEX_NAME}/_search"
     for parameters in ["sort=_id", "sort=size:desc,_id"]:
         yield Request("POST", f"{path}?{parameters}", {"sort": ["weight"]})
+    for body in ["\n{}\n", "\n\n{}\n", "\n{}\n{}\n", '\n{}\n{}\n{"size":0}\n']:
+        yield Request("POST", f"/{INDEX_NAME}/_msearch?filter_path=responses.status", body)
     sources: list[Json] = [False, ["size"], {"excludes": ["title"]}]
     for parameters, source in itertools.product(
         ["_source=title", "_source=true", "_source=false", "_source_includes=title", "_source_excludes=size"], sources
@@ -145,6 +174,7 @@ def list_query_cases() -> Iterator[Request]:
     queries = [*list_empty_operand_queries(), *list_multi_match_queries(), *list_option_queries()]
     for search in [*list_date_searches(), *({"query": query} for query in queries), *list_fetch_searches()]:
         yield Request("POST", f"/{INDEX_NAME}/_search", search)
+    yield from list_score_page_requests()
     yield from list_parameter_requests()
     for query in [{"term": {"on_sale": ""}}, {"bool": {"must_not": {"exists": {"field": ""}}}}]:
         yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": query})

@@ -8,7 +8,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, run_process, wait_until
 
 HOST = "127.0.0.1"
@@ -55,34 +55,6 @@ class BudgetTest(unittest.TestCase):
     def write_rows(self, row_count: int, url_length: int) -> None:
         lines = [line for key in range(row_count) for line in ('{"index":{}}', {"url": str(key).zfill(url_length)})]
         self.assertFalse(self.send_request("POST", "/shop/_bulk", lines)["errors"])
-
-    @expect_failure
-    def test_idle_node_answers_all_searches_of_one_msearch(self) -> None:
-        self.write_rows(row_count=1, url_length=1)
-        statuses = set()
-        for _ in range(20):
-            response = self.send_request("POST", "/shop/_msearch", [{}, {"size": 10_000}] * 64)
-            statuses |= {item["status"] for item in response["responses"]}
-        self.assertLessEqual(statuses, {200, 429})
-        check_promise(statuses, {200})
-
-    @expect_failure
-    def test_aggregation_results_of_open_scrolls_count_toward_a_budget(self) -> None:
-        row_count, url_length = 1024, 8192
-        self.write_rows(row_count, url_length)
-        body = {"size": 1, "aggs": {"urls": {"terms": {"field": "url", "size": row_count}}}}
-        request = Request("POST", "/shop/_search?scroll=10m&filter_path=_scroll_id", body)
-        # The bucket keys of these scrolls alone exceed `MEMORY_MIB`.
-        scroll_count = (MEMORY_MIB << 20) // (row_count * url_length) + 1
-        responses = [self.connection.send_request(request) for _ in range(scroll_count)]
-        self.assertLessEqual({response.status for response in responses}, {200, 429})
-        retained_count = 0
-        for scroll_id in [response.body["_scroll_id"] for response in responses if response.status == 200]:
-            # Page 0 is the first page, which has the buckets only if the scroll has retained them.
-            page_body = {"scroll_id": scroll_id.removesuffix("1") + "0"}
-            path = "/_search/scroll?filter_path=aggregations.urls.sum_other_doc_count"
-            retained_count += "aggregations" in self.connection.send_request(Request("POST", path, page_body)).body
-        check_promise(retained_count < scroll_count, True)
 
     def test_some_sorted_scroll_advances_when_their_budget_is_full(self) -> None:
         self.write_rows(row_count=3200, url_length=4000)

@@ -97,7 +97,7 @@ pub fn merge_results(
         .filter_map(|result| result.max_score)
         .reduce(f32::max);
 
-    let hits = merge_hits(request, &shard_results)
+    let hits: Vec<RankedRow> = merge_hits(request, &shard_results)
         .take(get_final_window_size(request))
         .skip(request.offset as usize)
         .map(|hit| {
@@ -105,6 +105,12 @@ pub fn merge_results(
             Ok(hit.clone())
         })
         .collect::<Result<_>>()?;
+
+    // As in OpenSearch, the rows before a cursor do not count.
+    let max_score = match request.search_after {
+        Some(_) => max_score.and(hits.first()).and_then(|hit| hit.score),
+        None => max_score,
+    };
 
     let partial_aggregations = shard_results.iter().map(|result| &result.aggregations[..]);
     Ok(MergedResult {

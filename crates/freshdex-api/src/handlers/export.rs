@@ -71,16 +71,11 @@ pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError
 
 /// Omits the defaults that no explicit value reproduces.
 fn describe_explicit_settings(index: &Index) -> Value {
-    let definition = &index.definition;
     let mut settings = describe_settings(index);
-    if let Some(settings) = settings["index"].as_object_mut() {
-        let retention = definition.get_delete_retention();
-        if retention.external != retention.plain {
-            settings.remove("gc_deletes");
-        }
-        if definition.replica_count.is_none() {
-            settings.remove("number_of_replicas");
-        }
+    if index.definition.replica_count.is_none()
+        && let Some(settings) = settings["index"].as_object_mut()
+    {
+        settings.remove("number_of_replicas");
     }
     settings
 }

@@ -162,8 +162,12 @@ pub(super) fn describe_settings(index: &Index) -> Value {
         "uuid": index.get_original_id().to_string(),
         "number_of_shards": definition.get_shard_count().to_string(),
         "number_of_replicas": definition.replica_count.unwrap_or(1).to_string(),
-        "gc_deletes": format!("{}ms", definition.get_delete_retention().external.as_millis()),
     });
+    // Only the default has two durations.
+    let retention = definition.get_delete_retention();
+    if retention.external == retention.plain {
+        settings["gc_deletes"] = format!("{}ms", retention.plain.as_millis()).into();
+    }
     if let Some(interval) = &definition.refresh_interval {
         settings["refresh_interval"] = json!(interval);
     }

@@ -10,7 +10,7 @@ use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::SearchResponse;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, IndexDefinition};
-use futures::StreamExt;
+use futures::future::join_all;
 use http::StatusCode;
 
 use super::Request;
@@ -33,7 +33,7 @@ const MULTI_SEARCH_CONCURRENCY: usize = 8;
 const COPY_SPEED_FACTOR: usize = 8;
 
 /// The header line of one search of `_msearch`. It overrides the URL.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SearchHeader {
     index_name: Option<String>,
     statistics: Option<ScoringStatistics>,
@@ -115,30 +115,29 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
         };
         run_with_index(api, index_name, attempt).await
     };
-    let mut results = futures::stream::iter(searches)
-        .map(run_entry)
-        .buffered(MULTI_SEARCH_CONCURRENCY);
     let mut output = JsonBuffer::with_capacity(4096);
     let mut reservation = api.response_budget.create_credit(None);
     output.push_raw(r#"{"responses":["#);
-    while let Some(result) = results.next().await {
-        let size_bytes =
-            output.get_size_bytes() + result.as_ref().map_or(0, JsonBuffer::get_size_bytes);
-        check_limit(
-            "bytes in the response of [_msearch]",
-            size_bytes,
-            MAX_RESPONSE_BYTES as usize,
-        )?;
-        let result = result.map(JsonBuffer::into_bytes);
-        reservation.reserve_bytes(size_bytes as u64)?;
-        match result {
-            Ok(members) => drop(
-                output
-                    .push_separator()
-                    .push_raw(members)
-                    .push_raw(r#","status":200}"#),
-            ),
-            Err(error) => error.write_body(output.push_separator()),
+    for chunk in searches.chunks(MULTI_SEARCH_CONCURRENCY) {
+        for result in run_concurrent_searches(chunk, run_entry).await {
+            let size_bytes =
+                output.get_size_bytes() + result.as_ref().map_or(0, JsonBuffer::get_size_bytes);
+            check_limit(
+                "bytes in the response of [_msearch]",
+                size_bytes,
+                MAX_RESPONSE_BYTES as usize,
+            )?;
+            let result = result.map(JsonBuffer::into_bytes);
+            reservation.reserve_bytes(size_bytes as u64)?;
+            match result {
+                Ok(members) => drop(
+                    output
+                        .push_separator()
+                        .push_raw(members)
+                        .push_raw(r#","status":200}"#),
+                ),
+                Err(error) => error.write_body(output.push_separator()),
+            }
         }
     }
     output
@@ -146,6 +145,24 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
         .push_integer(start_time.elapsed().as_millis() as u64)
         .push_raw("}");
     Ok(output.into_response(StatusCode::OK))
+}
+
+/// Concurrent searches can exhaust a budget by themselves, so each refused one runs again alone, until that fails too.
+async fn run_concurrent_searches<T: Clone, F: Future<Output = Result<JsonBuffer, ApiError>>>(
+    searches: &[T],
+    run_entry: impl Fn(T) -> F,
+) -> Vec<F::Output> {
+    let is_refused = |result: &F::Output| matches!(result, Err(error) if error.status == StatusCode::TOO_MANY_REQUESTS);
+    let mut results = join_all(searches.iter().cloned().map(&run_entry)).await;
+    for (search, result) in searches.iter().zip(&mut results) {
+        if searches.len() > 1 && is_refused(result) {
+            *result = run_entry(search.clone()).await;
+            if is_refused(result) {
+                break;
+            }
+        }
+    }
+    results
 }
 
 /// Parses and runs one search, and returns its response without the closing brace.
@@ -290,6 +307,12 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
         .trim_ascii_end()
         .split(|&byte| byte == b'\n')
         .peekable();
+    // OpenSearch skips a leading line break. It is an empty header only if the next line is none.
+    if (lines.clone().nth(1))
+        .is_some_and(|line| body[0] == b'\n' && (is_blank(line) || parse_header(line).is_ok()))
+    {
+        lines.next();
+    }
     // `{}` is a header or a search. If the lines alternate as OpenSearch requires, their positions decide.
     let are_lines_paired = lines.clone().count().is_multiple_of(2)
         && lines
@@ -322,7 +345,7 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
         };
         let search = lines.find(|line| !is_blank(line));
         let search = search.ok_or_else(|| {
-            ApiError::illegal_argument("the last header of [_msearch] has no search line")
+            ApiError::failed_validation("the last header of [_msearch] has no search line")
         })?;
         searches.push((header, body.slice_ref(search)));
     }

@@ -205,6 +205,10 @@ pub async fn write_document(
             .take()
             .map(|key| Cow::Owned(key.into_owned())),
     );
+    // The action decides which values of the other parameters are valid.
+    if let Some(value) = request.parameters.find_value("op_type") {
+        metadata.set_parameter("op_type", value)?;
+    }
     for (name, value) in request.parameters.list_values() {
         if ActionMetadata::PARAMETERS.contains(&name) {
             metadata.set_parameter(name, value)?;

@@ -157,44 +157,25 @@ impl QueryParser<'_> {
         if let Some(format) = &format {
             operands.dates.format = format;
         }
-        let parse_bound = |value, is_lower, is_inclusive| {
-            Ok(operands
-                .parse_operand(value)?
-                .into_bound(is_lower, is_inclusive))
-        };
-        let mut take_bound =
-            |is_lower, [inclusive_key, exclusive_key, legacy_key, legacy_flag_key]: [&str; 4]| {
-                let legacy_flag = options.take_optional(legacy_flag_key);
-                let is_legacy_inclusive =
-                    legacy_flag.map_or(Ok(true), |flag| flag.expect_boolean(legacy_flag_key))?;
-                // As in OpenSearch, the flag overrides an operator that precedes it.
-                let find_position = |key| {
-                    body.expect_object(name)
-                        .ok()?
-                        .position(|member| member.0 == key)
-                };
-                let is_inclusive = |key| match legacy_flag {
-                    Some(_) if find_position(legacy_flag_key) > find_position(key) => {
-                        is_legacy_inclusive
-                    }
-                    _ => key == inclusive_key,
-                };
-                match [inclusive_key, exclusive_key, legacy_key]
-                    .map(|key| options.take_optional(key))
-                {
-                    [None, None, None] => Ok(Some(Bound::Unbounded)),
-                    [Some(value), None, None] => {
-                        parse_bound(value, is_lower, is_inclusive(inclusive_key))
-                    }
-                    [None, Some(value), None] => {
-                        parse_bound(value, is_lower, is_inclusive(exclusive_key))
-                    }
-                    [None, None, Some(value)] => parse_bound(value, is_lower, is_legacy_inclusive),
-                    _ => Err(Error::invalid_request(format!(
-                        "[range] of field [{name}] accepts only one of [{inclusive_key}, {exclusive_key}, {legacy_key}]"
-                    ))),
+        let mut take_bound = |is_lower, keys: [&str; 4]| -> Result<_> {
+            let [inclusive_key, exclusive_key, legacy_key, legacy_flag_key] = keys;
+            options.take_hints(&keys);
+            let (mut bound, mut is_inclusive) = (&JsonValue::Null, true);
+            // As in OpenSearch, each key overrides those that precede it.
+            for (key, value) in body.expect_object(name)? {
+                if key == inclusive_key || key == exclusive_key {
+                    (bound, is_inclusive) = (value, key == inclusive_key);
+                } else if key == legacy_key {
+                    bound = value;
+                } else if key == legacy_flag_key && *value != JsonValue::Null {
+                    is_inclusive = value.expect_boolean(key)?;
                 }
-            };
+            }
+            Ok(match bound {
+                JsonValue::Null => Some(Bound::Unbounded),
+                _ => (operands.parse_operand(bound)?).into_bound(is_lower, is_inclusive),
+            })
+        };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;
         options.finish_query(create_range(field_id, lower, upper))

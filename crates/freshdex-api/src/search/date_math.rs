@@ -38,6 +38,22 @@ impl DateParser<'_> {
         }
     }
 
+    /// Also accepts a zone id in place of the offset, as in the bucket keys of `date_time_no_millis`.
+    fn parse_text(self, text: &str, rounding: Rounding) -> Option<i64> {
+        let parse_with_zone_id = || {
+            let time_start = text.find('T')? + 1;
+            let zone_start = time_start + text[time_start..].find(char::is_alphabetic)?;
+            let (local_text, zone_id) = text.split_at(zone_start);
+            let local_millis = self
+                .format
+                .parse_text(&format!("{local_text}Z"), rounding)?;
+            let time_zone = NamedTimeZone::parse_zone_id(zone_id).ok()?;
+            time_zone.convert_local_millis(local_millis)
+        };
+        self.apply_time_zone(text, self.format.parse_text(text, rounding))
+            .or_else(parse_with_zone_id)
+    }
+
     /// Returns `value` in milliseconds since the Unix epoch.
     pub fn parse_value(
         self,
@@ -56,12 +72,11 @@ impl DateParser<'_> {
                 self.time_zone,
             )
         } else if let Some((anchor, expression)) = text.split_once("||") {
-            self.apply_time_zone(anchor, self.format.parse_text(anchor, Rounding::Down))
-                .and_then(|millis| {
-                    evaluate_expression(millis, expression, rounding, self.time_zone)
-                })
+            self.parse_text(anchor, Rounding::Down).and_then(|millis| {
+                evaluate_expression(millis, expression, rounding, self.time_zone)
+            })
         } else {
-            self.apply_time_zone(text, self.format.parse_text(text, rounding))
+            self.parse_text(text, rounding)
         };
         millis.ok_or_else(|| {
             Error::invalid_request(format!(
@@ -109,9 +124,9 @@ fn evaluate_expression(
         };
         let local_millis = convert_to_millis(date_time);
         millis = local_millis - offset_millis;
-        // Hours and shorter units are elapsed time. The others keep the local time when the offset changes.
+        // Added hours and shorter units are elapsed time. Other steps keep the local time when the offset changes.
         if let Some(time_zone) = time_zone
-            && matches!(unit, "y" | "M" | "w" | "d")
+            && (operator == "/" || matches!(unit, "y" | "M" | "w" | "d"))
             && get_offset(millis) != offset_millis
         {
             millis = time_zone.convert_local_millis(local_millis)?;

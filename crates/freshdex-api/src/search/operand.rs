@@ -100,8 +100,8 @@ impl<'a> OperandParser<'a> {
             FieldKind::Text { .. } | FieldKind::Vector { .. } => {
                 return Err(create_field_type_error(field));
             }
-            // Only in a document does the empty string mean false.
-            FieldKind::Boolean if text.trim_ascii().is_empty() => {
+            // Only in a document are the empty string and spellings such as `False` coerced.
+            FieldKind::Boolean if !matches!(text, "true" | "false") => {
                 return Err(create_value_error(field, text));
             }
             _ => match coerce_text(field, text.into()) {
@@ -110,7 +110,6 @@ impl<'a> OperandParser<'a> {
                     last: integer.into(),
                 },
                 Ok(Some(FieldValue::Float(float))) => Operand::Exact(Scalar::Float(float)),
-                Err(error) if field.kind == FieldKind::Boolean => return Err(error),
                 _ => create_out_of_range_operand(field.kind, parse_decimal()?.floor < 0),
             },
         })

@@ -279,13 +279,6 @@ impl QueryParser<'_> {
         let text = options.text.expect_text("query")?;
         let is_keyword = matches!(field.kind, FieldKind::Keyword { .. });
         let query = match (options.kind, options.fuzziness.is_enabled()) {
-            // The words of a search box, such as `False`, do not get the coercion of documents.
-            _ if options.is_lenient
-                && field.kind == FieldKind::Boolean
-                && !matches!(text, "true" | "false") =>
-            {
-                return Ok(None);
-            }
             (MatchKind::PhrasePrefix, _) if self.schema.find_field(name).is_none() => {
                 Ok(Query::MatchNone)
             }

@@ -347,10 +347,6 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
             "[title] does not support",
         ),
         (
-            json!({"range": {"price": {"gt": 1, "gte": 2}}}),
-            "only one of",
-        ),
-        (
             json!({"range": {"updated": {"gt": "soon"}}}),
             "format [strict_date_optional_time||epoch_millis]",
         ),

@@ -339,7 +339,7 @@ async fn multi_search_keeps_an_empty_search_after_a_blank_header() {
     let server = TestServer::start().await;
     for (body, expected_limits) in [
         ("{}\n{\"size\":1}\n\n{}\n\n{\"size\":3}\n", &[1, 10, 3][..]),
-        ("\n{}\n{}\n{\"size\":2}\n\n", &[10, 2]),
+        ("\n\n{}\n{}\n{\"size\":2}\n\n", &[10, 2]),
         ("\n{}\n{\"size\":1}\n\n{}\n{\"size\":2}\n", &[1, 2]),
     ] {
         server

@@ -49,7 +49,7 @@ async fn setting_changes_in_every_spelling_and_null_restores_its_default() {
             Value::Null,
         ),
         (r#"{"gc_deletes":"2s"}"#, "gc_deletes", json!("2000ms")),
-        (r#"{"gc_deletes":null}"#, "gc_deletes", json!("3600000ms")),
+        (r#"{"gc_deletes":null}"#, "gc_deletes", Value::Null),
     ] {
         let response = server.send_request("PUT /sh*/_settings", body).await;
         assert_eq!(response.expect_json(200), json!({"acknowledged": true}));

@@ -1,6 +1,6 @@
 //! Index templates: the settings, mappings and aliases of the new indexes whose names match a pattern.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -268,20 +268,36 @@ impl Templates {
         let is_composable = templates
             .iter()
             .any(|template| template.kind == TemplateKind::Composable);
-        let bodies = templates
+        let mut bodies = templates
             .into_iter()
             .map(IndexTemplate::parse_index_body)
-            .chain([parse_optional_body(body)]);
-        let merged = bodies.reduce(|base, body| merge_bodies(base?, body?, is_composable));
+            .chain([parse_optional_body(body)])
+            .collect::<Result<Vec<_>>>()?;
+        if !is_composable {
+            remove_replaced_mappings(&mut bodies);
+        }
+        let merged = (bodies.into_iter().map(Ok)).reduce(|base, body| merge_bodies(base?, body?));
         create_definition(index_name, &merged.unwrap_or(Ok(JsonValue::Null))?)
     }
 }
 
-fn merge_bodies<'a>(
-    mut base: JsonValue<'a>,
-    body: JsonValue<'a>,
-    is_composable: bool,
-) -> Result<JsonValue<'a>> {
+/// Removes from each legacy template what a later body replaces: its `dynamic_templates`, and its top-level properties
+/// with the same key.
+fn remove_replaced_mappings(bodies: &mut [JsonValue<'_>]) {
+    let mut later_keys = BTreeSet::new();
+    let mut has_later_rules = false;
+    for mappings in (bodies.iter_mut().rev()).filter_map(|body| body.find_member_mut("mappings")) {
+        if has_later_rules {
+            mappings.remove_member("dynamic_templates");
+        }
+        has_later_rules |= mappings.find_member("dynamic_templates").is_some();
+        if let Some(JsonValue::Object(properties)) = mappings.find_member_mut("properties") {
+            properties.retain(|(key, _)| later_keys.insert(key.clone()));
+        }
+    }
+}
+
+fn merge_bodies<'a>(mut base: JsonValue<'a>, body: JsonValue<'a>) -> Result<JsonValue<'a>> {
     for (key, mut value) in body.into_members("request body")? {
         let target = base.get_or_insert_member(key.clone(), JsonValue::Object(Vec::new()));
         match key.as_ref() {
@@ -299,7 +315,7 @@ fn merge_bodies<'a>(
             "mappings" => {
                 nest_dotted_names("", target)?;
                 nest_dotted_names("", &mut value)?;
-                override_mapping(target, value, is_composable)?;
+                override_mapping(target, value)?;
             }
             _ => override_members(target, value, |_, target, value| {
                 *target = value;
@@ -332,13 +348,17 @@ fn override_members<'a>(
     Ok(())
 }
 
-/// Objects are merged, a leaf is replaced, and a dynamic template replaces its namesake. A new one follows those of a
-/// composable template, and precedes those of a legacy one.
-fn override_mapping<'a>(
-    base: &mut JsonValue<'a>,
-    mapping: JsonValue<'a>,
-    is_composable: bool,
-) -> Result<()> {
+/// Merges objects at any depth, and replaces any other value.
+fn override_value<'a>(base: &mut JsonValue<'a>, value: JsonValue<'a>) -> Result<()> {
+    if let (JsonValue::Object(_), JsonValue::Object(_)) = (&*base, &value) {
+        return override_members(base, value, |_, base, value| override_value(base, value));
+    }
+    *base = value;
+    Ok(())
+}
+
+/// Objects are merged, a leaf is replaced, and a dynamic template replaces its namesake or follows those of `base`.
+fn override_mapping<'a>(base: &mut JsonValue<'a>, mapping: JsonValue<'a>) -> Result<()> {
     let is_object = |mapping: &JsonValue<'_>| {
         mapping
             .find_member("type")
@@ -350,9 +370,9 @@ fn override_mapping<'a>(
     }
     override_members(base, mapping, |key, base, value| {
         match (key, value) {
-            ("properties", value) => override_members(base, value, |_, base, value| {
-                override_mapping(base, value, is_composable)
-            })?,
+            ("properties", value) => {
+                override_members(base, value, |_, base, value| override_mapping(base, value))?
+            }
             ("dynamic_templates", JsonValue::Array(mut entries)) => {
                 let get_name = |entry: &JsonValue<'_>| {
                     Some(entry.expect_object(key).ok()?.next()?.0.to_owned())
@@ -364,19 +384,17 @@ fn override_mapping<'a>(
                         .filter(|entry| !names.contains(&get_name(entry)))
                         .cloned(),
                 );
-                if is_composable {
-                    let positions: BTreeMap<_, usize> =
-                        base.list_elements().iter().map(get_name).zip(0..).collect();
-                    entries.sort_by_cached_key(|entry| {
-                        positions
-                            .get(&get_name(entry))
-                            .copied()
-                            .unwrap_or(usize::MAX)
-                    });
-                }
+                let positions: BTreeMap<_, usize> =
+                    base.list_elements().iter().map(get_name).zip(0..).collect();
+                entries.sort_by_cached_key(|entry| {
+                    positions
+                        .get(&get_name(entry))
+                        .copied()
+                        .unwrap_or(usize::MAX)
+                });
                 *base = JsonValue::Array(entries);
             }
-            (_, value) => *base = value,
+            (_, value) => override_value(base, value)?,
         }
         Ok(())
     })

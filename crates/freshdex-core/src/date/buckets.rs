@@ -37,6 +37,8 @@ impl DateInterval {
 pub struct NamedTimeZone {
     name: String,
     rules: TimeZone,
+    /// Java's text for the zone, unless that is an offset alone. It is not serialized.
+    pub(super) zone_id: Option<String>,
 }
 
 impl From<NamedTimeZone> for String {
@@ -54,7 +56,11 @@ impl TryFrom<String> for NamedTimeZone {
             name => jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name),
         };
         let rules = rules.map_err(|_| create_time_zone_error(&name))?;
-        Ok(Self { name, rules })
+        Ok(Self {
+            name,
+            rules,
+            zone_id: None,
+        })
     }
 }
 
@@ -97,8 +103,19 @@ impl NamedTimeZone {
             offset if offset.starts_with(['+', '-']) => normalize_offset(offset),
             _ => TimeZone::get(zone_id).ok().map(|_| zone_id.to_owned()),
         };
-        name.ok_or_else(|| create_time_zone_error(zone_id))?
-            .try_into()
+        let name = name.ok_or_else(|| create_time_zone_error(zone_id))?;
+        let zone_id = match suffix {
+            _ if !name.starts_with(['+', '-']) => Some(zone_id.to_owned()),
+            Some(suffix) if name.ends_with("00:00:00") => Some(zone_id.replace(suffix, "")),
+            Some(suffix) => {
+                Some(zone_id.replace(suffix, name.strip_suffix(":00").unwrap_or(&name)))
+            }
+            None => None,
+        };
+        Ok(Self {
+            zone_id,
+            ..name.try_into()?
+        })
     }
 
     /// Returns the local time minus UTC at the instant `millis`, or 0 outside of the years -9999 to 9999.

@@ -237,7 +237,16 @@ impl DateFormat {
     }
 
     pub fn format_in_time_zone(&self, millis: i64, time_zone: &NamedTimeZone) -> String {
-        self.alternatives[0].format_millis(millis, time_zone.get_offset_millis(millis))
+        let mut text =
+            self.alternatives[0].format_millis(millis, time_zone.get_offset_millis(millis));
+        // In OpenSearch, this format alone writes the id of a zone in place of its offset.
+        if self.get_text().starts_with("date_time_no_millis")
+            && let Some((zone_id, start)) =
+                time_zone.zone_id.as_ref().zip(text.rfind(['Z', '+', '-']))
+        {
+            text.replace_range(start.., zone_id);
+        }
+        text
     }
 
     /// Returns a text that this format reads as exactly `millis`, if it has one.

@@ -475,12 +475,12 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         if match_count < matches.len() && *plan_hint != PlanHint::ScanOnly {
             continue; // An approximate `knn` may return other neighbors.
         }
+        let max_score = match request.search_after {
+            Some(_) => expected_hits.first().and_then(|hit| hit.score),
+            None => matches.first().and_then(|(hit, ..)| hit.score),
+        };
         assert_that(
-            result.max_score
-                == matches
-                    .first()
-                    .and_then(|(hit, ..)| hit.score)
-                    .filter(|_| reports_max_score),
+            result.max_score == max_score.filter(|_| reports_max_score),
             "wrong max_score",
         );
         assert_that(

@@ -35,7 +35,7 @@ pub(super) fn parse_date_histogram(
     };
     let time_zone = options
         .take_optional("time_zone")
-        .map_or(Ok("UTC"), |name| name.expect_text("time_zone"))?;
+        .map_or(Ok("Z"), |name| name.expect_text("time_zone"))?;
     let buckets = DateBuckets {
         interval: take_interval(options)?,
         time_zone: NamedTimeZone::parse_zone_id(time_zone)?,
