@@ -26,6 +26,11 @@ impl MemoryQuota {
         }
     }
 
+    /// Returns the largest size that the quota can have.
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.pool.get_limits().shared_bytes.min(MAX_QUOTA_BYTES)
+    }
+
     /// Grows the quota to `size_bytes`, before they are allocated. Fails as `InvalidRequest` if they exceed the whole
     /// pool or 1 GiB, and as `Overloaded` if other requests hold too much of it.
     pub fn reserve_bytes(&mut self, size_bytes: u64) -> Result<()> {
@@ -34,7 +39,7 @@ impl MemoryQuota {
 
     /// Like [`Self::reserve_bytes`], and also covers `input_bytes`, which have a size limit of their own.
     pub fn reserve_with_input(&mut self, size_bytes: u64, input_bytes: u64) -> Result<()> {
-        let limit_bytes = self.pool.get_limits().shared_bytes.min(MAX_QUOTA_BYTES);
+        let limit_bytes = self.get_limit_bytes();
         if size_bytes > limit_bytes {
             return Err(Error::invalid_request(format!(
                 "request exceeds the node's memory limit of {limit_bytes} bytes for {}",

@@ -12,6 +12,7 @@
 
 mod aggregation;
 mod budget;
+mod candidate_cache;
 mod compile;
 mod context;
 mod fetch;
@@ -34,11 +35,15 @@ mod vector_scan;
 
 pub use aggregation::MAX_BUCKET_COUNT;
 pub use budget::Budget;
+pub use candidate_cache::{CandidateCache, CandidateKey};
 pub use context::PlanHint;
 pub use fetch::{fetch_documents, get_documents, selects_vectors};
 pub use hit_limit::choose_hit_limit;
 pub use match_list::{MatchList, list_matches};
-pub use neighbors::{bind_neighbors, list_clause_requests, list_neighbor_requests, list_neighbors};
+pub use neighbors::{
+    bind_neighbors, compute_affinity_hash, list_clause_requests, list_neighbor_requests,
+    list_neighbors,
+};
 pub use results::{
     MergedResult, RankedRow, ShardResult, list_incomplete_shards, merge_hits, merge_results,
 };

@@ -32,6 +32,22 @@ pub fn list_clause_requests(query: &Query) -> Vec<SearchRequest> {
     requests
 }
 
+/// Returns a hash that is equal for all pages of one query, if `request` has a `knn` clause and can be one of several pages.
+pub fn compute_affinity_hash(request: &SearchRequest) -> Option<u64> {
+    let is_only_page = matches!(request.query, Query::Knn { neighbor_count, .. } if neighbor_count <= request.limit)
+        && request.offset == 0
+        && request.search_after.is_none();
+    if is_only_page {
+        return None;
+    }
+    let clause_request = list_clause_requests(&request.query).pop()?;
+    let Query::Knn { vector, .. } = &clause_request.query else {
+        return None;
+    };
+    let bytes = Vec::from_iter(vector.iter().flat_map(|component| component.to_le_bytes()));
+    Some(xxhash_rust::xxh3::xxh3_64(&bytes))
+}
+
 /// Returns the hits of one search of [`list_neighbor_requests`].
 pub fn list_neighbors(result: MergedResult) -> Vec<Neighbor> {
     let neighbors = result.hits.iter().map(|hit| Neighbor {

@@ -10,6 +10,7 @@ use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
+use freshdex_query::compute_affinity_hash;
 use freshdex_runtime::Time;
 use futures::future::{join_all, try_join_all};
 
@@ -34,6 +35,8 @@ pub(super) struct ReadPlan {
     schema_version: SchemaVersion,
     pub timestamp: Timestamp,
     pub pin_id: Option<PinId>,
+    /// Whether all pages of the query go to the same replicas, which cache the candidates of its `knn` clauses.
+    pub has_affinity: bool,
     /// A spared node can have several, except in the plan of a pin.
     pub assignments: Vec<Assignment>,
 }
@@ -44,17 +47,21 @@ impl ReadPlan {
     pub fn with_pin(mut self, pin_id: PinId) -> Self {
         self.pin_id = Some(pin_id);
         for assignment in std::mem::take(&mut self.assignments) {
-            let mut merged = self.assignments.iter_mut();
-            match merged.find(|other| other.node_id == assignment.node_id) {
-                Some(other) => other.shard_ids.extend(assignment.shard_ids),
-                None => self.assignments.push(Assignment {
-                    alternative: Alternative::None,
-                    hedge_node_id: None,
-                    ..assignment
-                }),
-            }
+            self.merge_assignment(Assignment {
+                alternative: Alternative::None,
+                hedge_node_id: None,
+                ..assignment
+            });
         }
         self
+    }
+
+    fn merge_assignment(&mut self, assignment: Assignment) {
+        let mut merged = self.assignments.iter_mut();
+        match merged.find(|other| other.node_id == assignment.node_id) {
+            Some(other) => other.shard_ids.extend(assignment.shard_ids),
+            None => self.assignments.push(assignment),
+        }
     }
 
     pub fn list_node_ids(&self) -> Vec<NodeId> {
@@ -184,7 +191,7 @@ impl Gateway {
                         Reverse(count_shards(node_id)),
                         // This leaves a stalled or busy node within a few queries.
                         self.endpoint.count_pending_calls(**node_id),
-                        (node_id.0 ^ salt).wrapping_mul(salt | 1),
+                        hash_node_id(**node_id, salt),
                     )
                 };
                 *replicas.iter().min_by_key(rank_replica).ok_or_else(|| {
@@ -236,8 +243,36 @@ impl Gateway {
             schema_version: index.definition.schema.get_version(),
             timestamp,
             pin_id: None,
+            has_affinity: false,
             assignments,
         })
+    }
+
+    /// Assigns each shard of `plan` to the replica that every gateway derives from `affinity_hash`, without a hedge.
+    fn apply_affinity(&self, plan: &mut ReadPlan, view: &View, affinity_hash: u64) {
+        for assignment in std::mem::take(&mut plan.assignments) {
+            for shard_id in assignment.shard_ids {
+                let rank_replica = |node_id: &NodeId| {
+                    let is_suspected =
+                        *node_id != self.endpoint.member.id && self.endpoint.is_suspected(*node_id);
+                    (is_suspected, hash_node_id(*node_id, affinity_hash))
+                };
+                let replicas = &view.routing.replicas[&plan.index_id][shard_id as usize];
+                let node_id = (replicas.iter().copied().min_by_key(rank_replica))
+                    .unwrap_or(assignment.node_id);
+                let alternative = match replicas.len() > 1 && !rank_replica(&node_id).0 {
+                    true => assignment.alternative,
+                    false => Alternative::None,
+                };
+                plan.merge_assignment(Assignment {
+                    node_id,
+                    shard_ids: vec![shard_id],
+                    alternative,
+                    hedge_node_id: None,
+                });
+            }
+        }
+        plan.has_affinity = true;
     }
 
     pub(super) async fn read_from_node(
@@ -385,7 +420,14 @@ impl Gateway {
         start_time: Time,
     ) -> Result<SearchResponse> {
         let shard_count = index.definition.get_shard_count();
-        let plan = &self.plan_read(&view, index, 0..shard_count, start_time)?;
+        let plan = &mut self.plan_read(&view, index, 0..shard_count, start_time)?;
+        if let Some(affinity_hash) = compute_affinity_hash(request) {
+            self.apply_affinity(plan, &view, affinity_hash);
+        }
         self.search_shards(plan, request, start_time).await
     }
+}
+
+fn hash_node_id(node_id: NodeId, salt: u64) -> u64 {
+    (node_id.0 ^ salt).wrapping_mul(salt | 1)
 }

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, Result, ShardId};
 use freshdex_flow::MemoryQuota;
@@ -18,6 +19,7 @@ use freshdex_query::{
 };
 use freshdex_runtime::{Pool, Time, contain_panic};
 use futures::future::{poll_immediate, try_join, try_join_all};
+use parking_lot::Mutex;
 
 use super::Gateway;
 use super::neighbor_cache::NeighborCache;
@@ -41,16 +43,35 @@ const MAX_INLINE_MERGE_BYTES: usize = 256 << 10;
 /// The same for its time slice on [`Pool::Query`].
 const MAX_QUERY_POOL_MERGE_BYTES: usize = 4 << 20;
 
+/// The other nodes of a phase may together send this fraction of a search's memory limit before it is reserved.
+const UNRESERVED_REPLY_DIVISOR: u64 = 8;
+
 /// Parallel lists with one element per shard.
 #[derive(Default)]
 struct RankedShards {
     results: Vec<ShardResult>,
     prefetched: Vec<PrefetchedRows>,
+    /// Not parallel. They cover the results of other nodes until the merge charges them.
+    reservations: Vec<MemoryQuota>,
+}
+
+/// The memory for the results that other nodes send in one phase.
+struct ReplyQuota {
+    quota: MemoryQuota,
+    size_bytes: u64,
+}
+
+impl ReplyQuota {
+    fn charge_bytes(&mut self, size_bytes: u64) -> Result<()> {
+        self.size_bytes += size_bytes;
+        self.quota.reserve_bytes(self.size_bytes)
+    }
 }
 
 impl RankedShards {
     /// Replaces the elements of the shards that `other` has.
     fn replace_shards(&mut self, other: Self) {
+        self.reservations.extend(other.reservations);
         for (result, rows) in other.results.into_iter().zip(other.prefetched) {
             let shard_id = result.get_shard_id();
             if let Some(index) = self
@@ -71,6 +92,7 @@ impl RankedShards {
         memory: MemoryQuota,
         is_abandoned: &dyn Fn() -> bool,
     ) -> Result<(MergedResult, Vec<Option<Document>>)> {
+        drop(self.reservations);
         let memory = RefCell::new(memory);
         let reserve_memory = |size_bytes| memory.borrow_mut().reserve_bytes(size_bytes);
         let budget = &Budget::new(is_abandoned).with_memory_limit(&reserve_memory);
@@ -216,7 +238,7 @@ impl Gateway {
     }
 
     /// Returns `request` with the rows of each `knn` clause that needs a phase of its own. With the `cache` of a pinned
-    /// snapshot, every clause does.
+    /// snapshot, or if `plan` has affinity, every clause does.
     pub(super) async fn resolve_neighbors(
         &self,
         plan: &ReadPlan,
@@ -224,13 +246,14 @@ impl Gateway {
         cache: Option<&NeighborCache>,
         is_slow: bool,
     ) -> Result<Arc<SearchRequest>> {
-        if plan.count_shards() == 1 && cache.is_none() {
+        let resolves_all = cache.is_some() || plan.has_affinity;
+        if plan.count_shards() == 1 && !resolves_all {
             return Ok(request);
         }
         loop {
-            let clause_requests = match cache {
-                Some(_) => list_clause_requests(&request.query),
-                None => list_neighbor_requests(&request),
+            let clause_requests = match resolves_all {
+                true => list_clause_requests(&request.query),
+                false => list_neighbor_requests(&request),
             };
             let clause_requests: Vec<_> = clause_requests.into_iter().map(Arc::new).collect();
             if clause_requests.is_empty() {
@@ -336,6 +359,10 @@ impl Gateway {
         is_selected: impl Fn(ShardId) -> bool,
         choose_options: impl Fn(&Assignment) -> RankOptions,
     ) -> Result<RankedShards> {
+        let quota = Mutex::new(ReplyQuota {
+            quota: MemoryQuota::new(&self.replicas.search_memory),
+            size_bytes: 0,
+        });
         let calls = plan.assignments.iter().filter_map(|assignment| {
             let mut shard_ids = assignment.shard_ids.clone();
             shard_ids.retain(|shard_id| is_selected(*shard_id));
@@ -347,7 +374,7 @@ impl Gateway {
                 request: request.clone(),
                 options: choose_options(assignment),
             };
-            Some(self.read_from_node(plan, assignment, read))
+            Some(self.rank_within_quota(plan, assignment, read, &quota))
         });
         let mut ranked = RankedShards::default();
         for reply in try_join_all(calls).await? {
@@ -361,7 +388,38 @@ impl Gateway {
             ranked.results.extend(results);
             ranked.prefetched.extend(prefetched);
         }
+        ranked.reservations.push(quota.into_inner().quota);
         Ok(ranked)
+    }
+
+    /// A node whose results exceed its share answers with their size, and is asked again once that is reserved.
+    async fn rank_within_quota(
+        &self,
+        plan: &ReadPlan,
+        assignment: &Assignment,
+        read: ShardRead,
+        quota: &Mutex<ReplyQuota>,
+    ) -> Result<ReadReply> {
+        if self.is_local(assignment)
+            || self.endpoint.state.load().get_cluster_version() < ClusterVersion::V3
+        {
+            return self.read_from_node(plan, assignment, read).await;
+        }
+        let share_count = UNRESERVED_REPLY_DIVISOR * plan.assignments.len() as u64;
+        let limit_bytes = quota.lock().quota.get_limit_bytes() / share_count;
+        let reply = self
+            .read_from_node(
+                plan,
+                assignment,
+                read.clone().with_result_limit(limit_bytes),
+            )
+            .await?;
+        if let ReadReply::ResultsTooLarge { size_bytes } = reply {
+            quota.lock().charge_bytes(size_bytes)?;
+            return self.read_from_node(plan, assignment, read).await;
+        }
+        quota.lock().charge_bytes(reply.estimate_result_bytes())?;
+        Ok(reply)
     }
 
     /// Fills the empty elements of `documents`, which is parallel to `hits`. Returns the shards that it has read.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
 use freshdex_flow::{CreditLimits, CreditPool};
+use freshdex_query::CandidateCache;
 use freshdex_runtime::{Runtime, Time};
 use freshdex_shard::Priority;
 use freshdex_wal::Store;
@@ -46,6 +47,7 @@ pub(crate) struct ReplicaHost {
     pub query_permits: Semaphore,
     /// The memory of the hits and buckets of running searches, also of those that this node merges.
     pub search_memory: Arc<CreditPool>,
+    pub(super) candidate_cache: Mutex<CandidateCache>,
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
     pub(super) requirement_reads: RequirementReads,
@@ -82,6 +84,10 @@ impl ReplicaHost {
             preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
+            candidate_cache: CandidateCache::new(
+                context.config.max_search_state_bytes as usize / 16,
+            )
+            .into(),
             search_memory: CreditPool::new(
                 "hits and aggregation buckets of searches",
                 CreditLimits::from_total(context.config.max_search_state_bytes),

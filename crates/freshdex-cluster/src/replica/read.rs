@@ -5,6 +5,8 @@
 //! expensive queries wait for each other and not in front of cheap ones, and no cost estimate is needed.
 //! A read of paged files spends its first slice on the disk-read pool, so that no connection waits for the disk with it.
 
+mod ranked_results;
+
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +14,8 @@ use std::time::Duration;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
-use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId};
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
 use freshdex_flow::MemoryQuota;
 use freshdex_query::{
     Budget, MergedResult, PlanHint, QueryClass, ShardResult, choose_hit_limit, classify_request,
@@ -24,6 +27,7 @@ use freshdex_shard::{Priority, Snapshot};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
+use self::ranked_results::hash_clause;
 use super::ReplicaHost;
 use super::read_request::{ReadReply, ReadRequest, ShardRead};
 use crate::catalog::ShardKey;
@@ -40,6 +44,11 @@ pub(crate) const MAX_PENDING_QUERIES: usize = 1024;
 /// A read with the snapshot of each shard that it names, in the same order.
 struct PinnedRead {
     host: Arc<ReplicaHost>,
+    index_id: IndexId,
+    timestamp: Timestamp,
+    result_limit_bytes: Option<u64>,
+    /// Is set if the results are the candidates of a `knn` clause, which are cached.
+    clause_hash: Option<u128>,
     read: ShardRead,
     snapshots: Vec<Snapshot>,
     has_pin: bool,
@@ -58,12 +67,13 @@ impl ReplicaHost {
             pin_id,
             read,
         } = request;
+        let (read, result_limit_bytes) = read.split_result_limit();
         let shard_ids: SmallVec<[ShardId; 8]> = match &read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(shard_id, _)| *shard_id).collect(),
-            ShardRead::Rank { shard_ids, .. } | ShardRead::Statistics { shard_ids, .. } => {
-                shard_ids[..].into()
-            }
+            ShardRead::Rank { shard_ids, .. }
+            | ShardRead::LimitedRank { shard_ids, .. }
+            | ShardRead::Statistics { shard_ids, .. } => shard_ids[..].into(),
             ShardRead::Match { shard_id, .. } => [*shard_id][..].into(),
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
@@ -90,6 +100,10 @@ impl ReplicaHost {
             .collect::<Result<_>>()?;
         let pinned = PinnedRead {
             host: self.clone(),
+            index_id,
+            timestamp,
+            result_limit_bytes,
+            clause_hash: hash_clause(&read).filter(|_| pin_id.is_none()),
             read,
             snapshots,
             has_pin: pin_id.is_some(),
@@ -163,7 +177,9 @@ impl PinnedRead {
             ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(_, rows)| rows.len()).sum(),
             ShardRead::Statistics { .. } | ShardRead::Match { .. } => 0,
-            ShardRead::Rank { options, .. } => options.prefetch_count as usize,
+            ShardRead::Rank { options, .. } | ShardRead::LimitedRank { options, .. } => {
+                options.prefetch_count as usize
+            }
             ShardRead::Search { request, .. } => request.limit as usize,
         }
     }
@@ -177,9 +193,9 @@ impl PinnedRead {
     fn get_source_filter(&self) -> Option<&SourceFilter> {
         match &self.read {
             ShardRead::Get { filter, .. } | ShardRead::Fetch { filter, .. } => Some(filter),
-            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
-                Some(&request.source_filter)
-            }
+            ShardRead::Rank { request, .. }
+            | ShardRead::LimitedRank { request, .. }
+            | ShardRead::Search { request, .. } => Some(&request.source_filter),
             ShardRead::Statistics { .. } | ShardRead::Match { .. } => None,
         }
     }
@@ -218,7 +234,8 @@ impl PinnedRead {
         Some(
             verification
                 .map_err(|error| Error::new(kind, error.message))
-                .and(reply),
+                .and(reply)
+                .map(|reply| self.finish_reply(reply)),
         )
     }
 
@@ -254,6 +271,7 @@ impl PinnedRead {
             ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,
             ShardRead::Statistics { .. } => Counter::QueryCpuNanosecondsKeyword,
             ShardRead::Match { request, .. }
+            | ShardRead::LimitedRank { request, .. }
             | ShardRead::Rank { request, .. }
             | ShardRead::Search { request, .. } => match classify_request(request) {
                 QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
@@ -281,6 +299,10 @@ impl PinnedRead {
         let mut results = self.finished_results.lock();
         budget.charge_memory(results.iter().map(ShardResult::estimate_memory_bytes).sum())?;
         for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
+            if let Some(result) = self.find_candidates(shard_id, snapshot) {
+                results.push(result);
+                continue;
+            }
             let plan_hint = PlanHint::Cheapest;
             results.push(search_shard_with_limit(
                 snapshot, shard_id, request, budget, plan_hint, hit_limit,
@@ -349,6 +371,12 @@ impl PinnedRead {
                 shard_ids,
                 request,
                 options,
+            }
+            | ShardRead::LimitedRank {
+                shard_ids,
+                request,
+                options,
+                ..
             } => {
                 let mut finished_results = self.rank_shards(
                     shard_ids.iter().copied(),

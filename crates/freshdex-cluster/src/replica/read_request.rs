@@ -54,7 +54,9 @@ impl Request for ReadRequest {
                     .sum()
             }
             ReadReply::Searched(response) => response.estimate_size_bytes(),
-            ReadReply::Statistics(_) | ReadReply::Matches(_) => 0,
+            ReadReply::Statistics(_)
+            | ReadReply::Matches(_)
+            | ReadReply::ResultsTooLarge { .. } => 0,
         }
     }
 
@@ -97,11 +99,54 @@ pub(crate) enum ShardRead {
         shard_count: u32,
         request: Arc<SearchRequest>,
     },
+    /// A [`Self::Rank`] that can be answered with [`ReadReply::ResultsTooLarge`]. It needs cluster version 3.
+    LimitedRank {
+        shard_ids: Vec<ShardId>,
+        request: Arc<SearchRequest>,
+        options: RankOptions,
+        limit_bytes: u64,
+    },
 }
 
 impl ShardRead {
+    pub(crate) fn with_result_limit(self, limit_bytes: u64) -> Self {
+        match self {
+            Self::Rank {
+                shard_ids,
+                request,
+                options,
+            } => Self::LimitedRank {
+                shard_ids,
+                request,
+                options,
+                limit_bytes,
+            },
+            read => read,
+        }
+    }
+
+    /// Reverses [`Self::with_result_limit`].
+    pub(super) fn split_result_limit(self) -> (Self, Option<u64>) {
+        match self {
+            Self::LimitedRank {
+                shard_ids,
+                request,
+                options,
+                limit_bytes,
+            } => (
+                Self::Rank {
+                    shard_ids,
+                    request,
+                    options,
+                },
+                Some(limit_bytes),
+            ),
+            read => (read, None),
+        }
+    }
+
     pub(crate) fn retains_snapshots(&self) -> bool {
-        matches!(self, Self::Rank { options, .. } if options.retains_snapshots)
+        matches!(self, Self::Rank { options, .. } | Self::LimitedRank { options, .. } if options.retains_snapshots)
     }
 }
 
@@ -158,6 +203,23 @@ pub(crate) enum ReadReply {
     Searched(SearchResponse),
     Statistics(TextStatistics),
     Matches(MatchList),
+    /// The results of a [`ShardRead::LimitedRank`] exceed its limit. The node retains their snapshots for a repetition.
+    ResultsTooLarge {
+        size_bytes: u64,
+    },
+}
+
+impl ReadReply {
+    /// Returns the memory of the hits and buckets that the gateway merges.
+    pub(crate) fn estimate_result_bytes(&self) -> u64 {
+        match self {
+            Self::Ranked { results, .. } => results
+                .iter()
+                .map(|result| result.estimate_memory_bytes() as u64)
+                .sum(),
+            _ => 0,
+        }
+    }
 }
 
 #[cfg(test)]

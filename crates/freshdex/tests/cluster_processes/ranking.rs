@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use freshdex_check::client::Client;
-use freshdex_check::cluster::Cluster;
+use freshdex_check::cluster::{CacheFault, Cluster};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reqwest::Method;
@@ -15,16 +15,20 @@ use crate::fixture::{TIMEOUT, TestDirectory, create_options};
 
 const DIMENSION: usize = 32;
 
-/// One node with the index `shop`, which has one shard.
+/// A cluster with the index `shop`, which has one shard.
 struct Shop {
     client: Client,
-    _cluster: Cluster,
+    cluster: Cluster,
     _directory: TestDirectory,
 }
 
 impl Shop {
     async fn create_index() -> Result<Self> {
-        let (directory, options) = create_options(1, &[])?;
+        Self::create_on_nodes(1).await
+    }
+
+    async fn create_on_nodes(node_count: usize) -> Result<Self> {
+        let (directory, options) = create_options(node_count, &[])?;
         let cluster = Cluster::start(options).await?;
         let client = cluster.get_clients()[0].clone();
         let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": {
@@ -36,7 +40,7 @@ impl Shop {
         client.send_request(Method::PUT, "/shop", body).await?;
         Ok(Self {
             client,
-            _cluster: cluster,
+            cluster,
             _directory: directory,
         })
     }
@@ -113,6 +117,10 @@ impl Shop {
     /// Loads vectors and merges them. Returns whether the training of a quantizer, which follows, changes any neighbors.
     async fn train_quantizer(&self) -> Result<bool> {
         self.write_vectors(0..20_000).await?;
+        self.merge_and_wait_for_training().await
+    }
+
+    async fn merge_and_wait_for_training(&self) -> Result<bool> {
         let list_neighbors = || self.list_neighbors("/shop/_search", json!({"_source": false}));
         let untrained = list_neighbors().await?;
         self.client.post_json("/shop/_forcemerge", "").await?;
@@ -295,14 +303,11 @@ async fn score_cursor_is_the_same_after_a_flush_and_a_purge() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a purge changes the scores of long texts")]
-async fn known_issue_score_cursor_of_long_texts_changes_with_a_purge() {
-    let shop = Shop::create_index().await.unwrap();
-    let [first, _, purged] = shop.list_first_pages_across_maintenance(200).await.unwrap();
-    assert!(
-        first == purged,
-        "known issue: a purge changes the scores of long texts"
-    );
+async fn score_cursor_of_long_texts_is_the_same_after_a_flush_and_a_purge() -> Result<()> {
+    let shop = Shop::create_index().await?;
+    let [first, flushed, purged] = shop.list_first_pages_across_maintenance(200).await?;
+    assert_eq!([&flushed, &purged], [&first; 2]);
+    Ok(())
 }
 
 #[tokio::test]
@@ -330,11 +335,52 @@ async fn point_in_time_keeps_its_neighbors_during_writes_and_merges() -> Result<
 }
 
 #[tokio::test]
+async fn knn_pages_agree_across_a_merge_and_through_any_node() -> Result<()> {
+    let mut shop = Shop::create_on_nodes(3).await?;
+    shop.cluster.wait_until_green(TIMEOUT).await?;
+    let expected = list_page_and_merge(&shop).await?;
+    for client in shop.cluster.get_clients() {
+        shop.client = client.clone();
+        assert!(list_second_pages(&shop).await? == expected);
+    }
+    // A write is visible at once.
+    shop.write_vectors(100_000..100_001).await?;
+    let pages = shop
+        .list_neighbors("/shop/_search", json!({"size": 5}))
+        .await?;
+    assert_eq!(pages[0]["hits"][0]["_id"], "100000");
+    Ok(())
+}
+
+async fn list_second_pages(shop: &Shop) -> Result<Vec<Value>> {
+    shop.list_neighbors(
+        "/shop/_search",
+        json!({"from": 5, "size": 5, "_source": false}),
+    )
+    .await
+}
+
+/// Returns [`list_second_pages`] from before the merge and the training of new vectors.
+async fn list_page_and_merge(shop: &Shop) -> Result<Vec<Value>> {
+    shop.write_vectors(0..20_000).await?;
+    let pages = list_second_pages(shop).await?;
+    assert!(shop.merge_and_wait_for_training().await?);
+    Ok(pages)
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: a merge changes the neighbors")]
-async fn known_issue_neighbors_change_with_a_merge_outside_of_a_point_in_time() {
-    let shop = Shop::create_index().await.unwrap();
+async fn known_issue_knn_pages_differ_across_a_merge_and_a_restart() {
+    let mut shop = Shop::create_index().await.unwrap();
+    let expected = list_page_and_merge(&shop).await.unwrap();
+    shop.cluster
+        .kill_nodes(&[0], CacheFault::Intact)
+        .await
+        .unwrap();
+    shop.cluster.start_node(0).unwrap();
+    shop.cluster.wait_until_green(TIMEOUT).await.unwrap();
     assert!(
-        !shop.train_quantizer().await.unwrap(),
+        list_second_pages(&shop).await.unwrap() == expected,
         "known issue: a merge changes the neighbors"
     );
 }

@@ -352,19 +352,54 @@ async fn nodes_of_a_read_share_its_source_limit() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a gateway receives more buckets than its budget")]
-async fn known_issue_gateway_receives_the_buckets_of_all_nodes_before_it_charges_them() {
+async fn gateway_receives_no_more_buckets_than_its_budget() -> Result<()> {
     const SEARCH_STATE_BYTES: u64 = 128 << 20;
-    let (_directory, cluster, client) = start_cluster(5, 5, "keyword", &create_long_keywords())
-        .await
-        .unwrap();
-    let old_peer_bytes = sum_peer_bytes(&cluster).await.unwrap();
-    check_refusal(&client, create_terms_search(40), SEARCH_STATE_ERROR)
-        .await
-        .unwrap();
-    let peer_bytes = sum_peer_bytes(&cluster).await.unwrap() - old_peer_bytes;
-    assert!(
-        peer_bytes <= SEARCH_STATE_BYTES,
-        "known issue: a gateway receives more buckets than its budget"
+    let (_directory, cluster, client) =
+        start_cluster(5, 5, "keyword", &create_long_keywords()).await?;
+    let old_peer_bytes = sum_peer_bytes(&cluster).await?;
+    check_refusal(&client, create_terms_search(40), SEARCH_STATE_ERROR).await?;
+    let peer_bytes = sum_peer_bytes(&cluster).await? - old_peer_bytes;
+    assert!(peer_bytes <= SEARCH_STATE_BYTES, "{peer_bytes}");
+
+    // Each node exceeds the share that it may send at once, but together they fit.
+    let response = client
+        .post_json("/rows/_search", create_terms_search(6))
+        .await?;
+    assert_eq!(response["aggregations"]["5"]["sum_other_doc_count"], 249);
+    Ok(())
+}
+
+#[tokio::test]
+async fn searches_of_one_multi_search_do_not_refuse_each_other() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[json!(1)]).await?;
+    // Each search reserves two thirds of the budget for responses.
+    let body = "{}\n{\"size\":2000}\n".repeat(64);
+    let response = client
+        .post_json("/rows/_msearch?filter_path=responses.status", body)
+        .await?;
+    assert_eq!(
+        response["responses"],
+        json!(vec![json!({"status": 200}); 64])
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn open_scroll_retains_no_aggregation_results() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "keyword", &[json!("a")]).await?;
+    let mut search = create_terms_search(1);
+    search["size"] = json!(1);
+    let first_page = client.post_json("/rows/_search?scroll=1h", search).await?;
+    assert_eq!(first_page["aggregations"]["0"]["buckets"][0]["key"], "a");
+    // The id of page 0 returns what the scroll has retained of the first page.
+    let (context_id, _) = first_page["_scroll_id"]
+        .as_str()
+        .unwrap()
+        .rsplit_once(':')
+        .unwrap();
+    let body = json!({"scroll_id": format!("{context_id}:0")});
+    let page = client.post_json("/_search/scroll", body).await?;
+    assert_eq!(page["hits"], first_page["hits"]);
+    assert_eq!(page["aggregations"]["0"], Value::Null);
+    Ok(())
 }
