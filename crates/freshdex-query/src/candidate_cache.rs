@@ -19,6 +19,8 @@ const ENTRY_BYTES: usize = 256;
 pub struct CandidateKey {
     pub index_id: IndexId,
     pub shard_id: ShardId,
+    /// A repair can reuse the versions of lost writes, but only in a later epoch.
+    pub epoch: u64,
     pub schema_version: SchemaVersion,
     /// See [`Self::hash_request`].
     pub request_hash: u128,
@@ -100,6 +102,7 @@ mod tests {
         let create_key = |request_hash| CandidateKey {
             index_id: 1,
             shard_id: 0,
+            epoch: 1,
             schema_version: 0,
             request_hash,
         };

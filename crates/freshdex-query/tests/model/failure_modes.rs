@@ -496,3 +496,37 @@ fn known_issue_flush_changes_a_score_cursor_until_the_upgrade_is_complete() {
         "known issue: a flush changes the scores"
     );
 }
+
+#[test]
+fn exact_token_count_is_completed_by_searches_that_exceed_their_deadlines() {
+    let mut harness = Harness::new(0, 0);
+    let get_length = |index| 41 + index as u64 % 100;
+    let build_row = |index| {
+        let words = Vec::from_iter((0..get_length(index)).map(|word| format!("w{}", word % 70)));
+        build_write(
+            OperationKind::Index,
+            index,
+            json!({"title": words.join(" ")}),
+        )
+    };
+    harness.apply_writes(&Vec::from_iter((0..2000).map(build_row)));
+    harness.flush_memtables();
+    harness.apply_writes(&Vec::from_iter((2000..2100).map(build_row)));
+    harness.apply_writes(&Vec::from_iter((1500..2050).map(build_delete)));
+    let snapshot = harness.get_view(Role::Owner).snapshot;
+    let mut request = build_request(build_match("w1"), 1);
+    request.sort = vec![build_sort_key("price", true); 2];
+    request.sort[0].target = SortTarget::Score;
+    let run_attempt = || {
+        let check_count = std::cell::Cell::new(0);
+        let is_exceeded = || check_count.replace(check_count.get() + 1) > 2;
+        collect_text_statistics(&snapshot, &request, &Budget::new(&is_exceeded))
+    };
+    assert!(run_attempt().is_err());
+    let mut statistics = (0..100).find_map(|_| run_attempt().ok()).unwrap();
+    let expected_count: u64 = (0..1500).chain(2050..2100).map(get_length).sum();
+    assert_eq!(
+        statistics.0.pop_first().unwrap().1.token_count,
+        expected_count
+    );
+}

@@ -1,6 +1,6 @@
 //! The exact token count of each entry. A segment stores only rounded ones, so they are summed from its postings on demand.
 
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, OnceLock, TryLockError};
 
 use freshdex_core::Result;
 
@@ -8,6 +8,9 @@ use super::{ENTRY_BYTES, TextSegment};
 use crate::budget::Budget;
 use crate::postings::positions::read_frequency;
 use crate::postings::{BATCH_CAPACITY, Cursor, PositionReader, Postings};
+
+/// The cost of yielding the thread, in postings.
+const YIELD_WORK: usize = 1024;
 
 #[derive(Default)]
 pub struct EntryLengths {
@@ -33,7 +36,15 @@ impl TextSegment {
             if let Some(token_counts) = complete.get() {
                 return Ok(token_counts);
             }
-            let mut sums = partial.lock().expect("the postings are well-formed");
+            let mut sums = match partial.try_lock() {
+                // A time slice counts CPU time, so a blocked search would never leave the thread of its connection.
+                Err(TryLockError::WouldBlock) => {
+                    std::thread::yield_now();
+                    budget.charge_work(YIELD_WORK)?;
+                    continue;
+                }
+                result => result.expect("the postings are well-formed"),
+            };
             let offset = entry_count * ENTRY_BYTES + sums.scanned_bytes;
             if offset >= self.footer.terms_end as usize {
                 complete.get_or_init(|| std::mem::take(&mut sums.token_counts));

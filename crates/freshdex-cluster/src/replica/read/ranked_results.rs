@@ -24,9 +24,13 @@ pub(super) fn hash_clause(read: &ShardRead) -> Option<u128> {
 
 impl PinnedRead {
     fn create_candidate_key(&self, shard_id: ShardId, snapshot: &Snapshot) -> Option<CandidateKey> {
+        let request_hash = self.clause_hash?;
+        let index_id = self.index_id;
+        let state = self.host.endpoint.state.load();
         Some(CandidateKey {
-            request_hash: self.clause_hash?,
-            index_id: self.index_id,
+            request_hash,
+            index_id,
+            epoch: state.find_placement(ShardKey { index_id, shard_id })?.epoch,
             shard_id,
             schema_version: snapshot.get_schema().get_version(),
         })
