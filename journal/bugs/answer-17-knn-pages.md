@@ -7,16 +7,24 @@ during writes.
 changed on 20,000 random vectors, and none by the merge alone. A point in time keeps its quantizer, but shares the growing memtable, whose
 entries steer the probes and the choice of the plan.
 
-**Fix.** For points in time only: the node that holds one caches the rows of its clauses (`gateway/neighbor_cache.rs`). No message changes.
+**Fix.** For points in time: the node that holds one caches the rows of its clauses (`gateway/neighbor_cache.rs`). No message changes.
 Hiding later entries from the search would not suffice, because the estimates of the filter's indexes grow too.
 
-**Remainder.** Without a point in time, a page names no earlier page and may reach any node at any time, so no cache can serve it. Its rows
-would have to depend on the live rows alone, which no trained index provides. Exact search does, and was measured: 26 ms instead of 0.22 ms
-for `k: 100` on 500,000 vectors of 32 dimensions (development build), growing with the row count. Any request with `size` below `k` can be a
-first page, so that would remove approximate search for most users.
+**Second fix.** The first attempt assumed that no cache can serve a page without a point in time, because it may reach any node. But the query
+vector can choose the replicas. A request that can be one of several pages goes to those, and searches its clauses in a phase of their own.
+A replica caches the candidates for as long as its shard has the same version and epoch (`freshdex-query/src/candidate_cache.rs`). No message
+changes. The reproduction went from 2 of 30 queries to none.
 
-**Test.** `point_in_time_keeps_its_neighbors_during_writes_and_merges` in `cluster_processes/ranking.rs`.
-`known_issue_neighbors_change_with_a_merge_outside_of_a_point_in_time` shows the remainder.
+Such a request takes one more round trip, is not hedged and can cross zones: the median for `k: 100` and `size: 10` on 100,000 vectors rose
+from 0.96 to 1.66 ms (development build, loaded machine). A bare `knn` query whose `size` covers `k` is unchanged.
+
+**Remainder.** Pages can still differ if a merge comes together with an eviction, a restart or another replica. No bounded cache prevents that, because a
+page may come at any time. The rows would have to depend on the live rows alone, which no trained index provides. Exact search does, and was
+measured: 26 ms instead of 0.22 ms for `k: 100` on 500,000 vectors of 32 dimensions (development build), growing with the row count. Any
+request with `size` below `k` can be a first page, so that would remove approximate search for most users.
+
+**Tests.** `point_in_time_keeps_its_neighbors_during_writes_and_merges` and `knn_pages_agree_across_a_merge_and_through_any_node` in
+`cluster_processes/ranking.rs`. `known_issue_knn_pages_differ_across_a_merge_and_a_restart` shows the remainder.
 
 **Cost.** In a point in time, the first search of a clause takes one more round trip, and the cache up to about 0.6 MB. A clause that 1,000
 others or 50,000 rows have evicted is searched again.

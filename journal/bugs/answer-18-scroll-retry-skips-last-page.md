@@ -6,8 +6,13 @@ Found by the clients tester: of 15 rows in pages of 10, a client that lost the s
 
 **Fix.** If the client disconnects while the page is being read, as at its timeout, the read is abandoned and the repetition gets that page.
 
-**What remains** is a response that is lost after it was produced. The server then sees the same two requests from a client that repeats
-and from one that keeps the first id. The first needs the page or an error, and the second needs an empty page.
+**Second fix.** A client with persistent connections replaces the one on which it has lost a response. If the first id returned hits on a reused
+connection and then comes on a new one, a 404 replaces the empty page. This needs cluster version 3. The cost is that a client that keeps the
+first id, and happens to reconnect before its last request, gets that 404 after all its rows.
+
+**What remains** is a loss without that sign: the lost response was the first of its connection, or the repetition uses an open one, as behind a
+pooling proxy. No fix is possible. The server then sees exactly the same bytes and connections from a client that repeats and from one that keeps
+the first id. The first needs the page or an error, and the second needs an empty page. OpenSearch answers both with the empty page.
 
 | Attempt | Why it fails |
 |---|---|
@@ -15,5 +20,6 @@ and from one that keeps the first id. The first needs the page or an error, and 
 | Hold a row back, so that the second page is never the last | Clients that stop at a short page lose that row, and two lost responses skip it again |
 | Wait for TCP to acknowledge the response | A proxy or the client's kernel acknowledges what the program never reads |
 
-**Tests.** `page_whose_client_has_timed_out_is_returned_to_the_repetition`, and for the remainder
+**Tests.** `page_whose_client_has_timed_out_is_returned_to_the_repetition`,
+`first_scroll_id_does_not_skip_the_last_page_after_a_reconnect`, and for the remainder
 `known_issue_first_scroll_id_skips_a_last_page_that_was_lost_in_transit`.

@@ -17,4 +17,9 @@ aborted the node, whose pool followed the machine's memory. One search now has a
 `multi_match_cannot_copy_a_long_text_for_each_field`; each fails on dd3df4c.
 
 **Cost.** A search with more state than that gets 400. A gateway merges nested aggregations on the query pool, at the cost of a
-thread switch. It charges the results of other nodes only once it has received them.
+thread switch.
+
+**Second fix.** A gateway charged the results of other nodes only once it had received all of them, and each node could send its whole limit.
+From cluster version 3 on, the nodes together send at most an eighth of that limit unreserved, and each reply is charged on arrival. A node with more answers
+with the size and retains its snapshots. The gateway reserves that size and asks again, so such a node searches twice. The test is
+`gateway_receives_no_more_buckets_than_its_budget`.

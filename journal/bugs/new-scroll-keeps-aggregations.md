@@ -1,9 +1,11 @@
-# The aggregation results of open scrolls are outside the budgets (open)
+# The aggregation results of open scrolls were outside the budgets
 
 **Found by** the budget tester. 195 scrolls held 1,541 MiB on a node of 1 GiB.
 
-**Cause.** A scroll keeps them until its second page, and charges only its request.
+**Cause.** A scroll kept them until its second page, and charged only its request.
 
-**No fix has been tried.**
+**Fix.** The first page takes them. No response has the id of that page, so no client can ask for it again.
 
-**Test.** `test_aggregation_results_of_open_scrolls_count_toward_a_budget`.
+**Test.** `open_scroll_retains_no_aggregation_results`.
+
+**Cost.** None.

@@ -14,5 +14,7 @@ request with the first id that has waited for an absent node returns the page th
 **Cost.** A client that closes only its sending side looks disconnected, and gets 503 for the first id. A client that never replaces the
 first id loses its scroll if it sends a request during an absence.
 
-**What remains.** A first id that is being forwarded when the pause begins gets 404, because the call may have run:
-`known_issue_first_scroll_id_is_not_forwarded_again_after_a_failed_call`.
+**Second fix.** A first id that was being forwarded when the pause began got 404, because the call may have run. From cluster version 3 on,
+the call has a random id by which the scroll recognizes duplicates, and it is repeated for 5 s. With pauses of 2.5 and 3.5 s, 3 of 3 requests
+got 404 before, and all got their page afterward. The tests are `first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates` and
+`duplicate_of_a_forwarded_request_does_not_move_the_scroll`.
