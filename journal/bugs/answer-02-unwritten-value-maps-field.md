@@ -12,8 +12,9 @@ committing twice, and answers 429, or 409 where a repetition would reorder a key
 
 **Rejected.** Refusing an update whose candidate types disagree would refuse ordinary scripts, and would not help after a 404.
 
-**Remainder.** Beyond one read's 100 MiB of sources, 128 MiB of evaluation, or a condition on a row that the same bulk has changed, an update maps all of
-its values as before. A write that is refused after its fields were mapped leaves them, as in OpenSearch.
+**Later fixes.** An update whose condition an earlier item of its bulk had broken still mapped its values. It is now logged with only its condition, and the dry run
+detects a `noop`. An unused `doc` or `upsert` that does not fit the mapping, also one that a later item has made unfit, got 400; it is now left out too, as
+OpenSearch 3.5 ignores it. That costs a read for such an item. A write that is refused after its fields were mapped leaves them, as in OpenSearch.
 
 **Tests.** `only_a_written_value_maps_a_field` failed before the fix. `new_fields.rs` of the API tests covers the races, and the differential test has three cases.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Among mixed values, all strings had one rank, and the last decided.
 
-**Fix.** Strings whose detected types disagree are mapped as text. **Open:** the cursors tester showed that this also makes `["5", "19.5"]` text under `numeric_detection`
-(`test_stored_numeric_strings_are_mapped_as_float`).
+**Fix.** Strings whose detected types disagree are mapped as text. The cursors tester showed that this also made `["5", "19.5"]` under `numeric_detection`, and dates in two formats, text.
+The rank now follows the detected type, and dates get the formats of all values.
 
-**Test.** `stored_text_beside_a_date_is_mapped_as_text`.
+**Tests.** `stored_text_beside_a_date_is_mapped_as_text`, and `stored_numbers_and_dates_of_several_forms_get_a_type_that_takes_them_all`, which failed before the second fix.

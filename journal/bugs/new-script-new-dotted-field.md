@@ -4,7 +4,7 @@
 
 **Cause.** A prediction ignores removals, so it kept both spellings. That document was invalid, and no dry run started.
 
-**Fix.** The prediction drops the dotted spelling. Still open: a script cannot add a field that the prediction does not find, such as one within an array (`known_issue_script_cannot_add_a_field_within_an_array`).
+**Fix.** The prediction drops the dotted spelling.
 
 **Test.** `script_adds_a_field_to_a_mapped_object_by_its_dotted_key`.
 

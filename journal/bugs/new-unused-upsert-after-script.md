@@ -4,7 +4,7 @@
 
 **Cause.** Sources were read only for a script with an unmapped value, so the row became unknown in the dry run.
 
-**Fix.** Any script in the batch makes it read sources. Still open: `known_issue_unused_upsert_conflicts_with_a_later_item`.
+**Fix.** Any script in the batch makes it read sources.
 
 **Test.** `only_a_written_value_maps_a_field`.
 

@@ -9,7 +9,9 @@ index, and the schema has only gained paths that those keys cannot form. The rep
 
 Letting owners accept an older definition was rejected: a row could then miss a field whose mapping was acknowledged.
 
-**Test.** `large_bulk_is_parsed_again_only_if_a_change_concerns_it`.
+The first list was an exact set from parsed lines, so a malformed line or over 65,536 distinct keys disabled it. It is now a Bloom filter from a scan of the text.
 
-**Cost.** One more pass over a large bulk that meets a change. A bulk with a malformed line or over 65,536 distinct keys is still parsed
-again, and a batch must still reach its owners between two changes.
+**Tests.** `large_bulk_is_parsed_again_only_if_a_change_concerns_it`, and the two after it, which failed with the exact set.
+
+**Cost.** One more pass over a large bulk that meets a change. The filter takes an eighth of the body's size, a false positive costs a
+parse, and a batch must still reach its owners between two changes.

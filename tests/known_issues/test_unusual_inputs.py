@@ -1,4 +1,4 @@
-"""Dotted keys below arrays, and the mapping of stored strings."""
+"""Dotted keys below arrays."""
 
 import os
 import re
@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, run_freshdex
 
 
@@ -36,12 +36,3 @@ class UnusualInputTest(unittest.TestCase):
         response = self.connection.send_request(Request("POST", "/shop/_update/1", body))
         self.assertIn("script exceeds the limit", str(response.body))
         check_promise(self.get_peak_memory_bytes() - initial_bytes < 320 << 20, True)
-
-    @expect_failure
-    def test_stored_numeric_strings_are_mapped_as_float(self) -> None:
-        self.require_success("PUT", "", {"mappings": {"dynamic": False, "numeric_detection": True}})
-        self.require_success("PUT", "/_doc/1", {"prices": ["5", "19.5"]})
-        self.require_success("PUT", "/_mapping", {"dynamic": True})
-        self.require_success("POST", "/_update_by_query")
-        properties = self.require_success("GET", "/_mapping")["shop"]["mappings"]["properties"]
-        check_promise(properties["prices"]["type"], "float")

@@ -133,6 +133,36 @@ pub fn has_conflicting_spellings(schema: &Schema, json: &[u8]) -> bool {
     })
 }
 
+/// Nests the dotted keys of `document` as a write does, unless they conflict. Returns its
+/// [implied objects](crate::operation::Operation::implied_objects).
+pub fn nest_dotted_keys(schema: &Schema, document: &mut JsonValue<'_>) -> Vec<String> {
+    let mut implied_objects = Vec::new();
+    if has_dot_in_key(document) {
+        let mut nested = document.clone();
+        if expand_mapped_keys(
+            schema,
+            &mut nested,
+            ConflictPolicy::Refuse,
+            &mut implied_objects,
+        )
+        .is_ok()
+        {
+            *document = nested;
+        }
+    }
+    implied_objects
+}
+
+fn has_dot_in_key(value: &JsonValue<'_>) -> bool {
+    match value {
+        JsonValue::Object(members) => {
+            (members.iter()).any(|(key, child)| key.contains('.') || has_dot_in_key(child))
+        }
+        JsonValue::Array(elements) => elements.iter().any(has_dot_in_key),
+        _ => false,
+    }
+}
+
 /// What [`expand_dotted_keys`] does with two values at one path, unless both are objects.
 #[derive(Clone, Copy, PartialEq)]
 enum ConflictPolicy {

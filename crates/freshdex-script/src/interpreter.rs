@@ -239,7 +239,7 @@ pub(crate) struct Run<'run, 'a> {
     pub has_removed_key: bool,
     /// A prediction neither removes a member nor sets it to `null`, because another branch may have given it a value.
     pub is_prediction: bool,
-    stack: Vec<Value<'a>>,
+    pub stack: Vec<Value<'a>>,
     locals: Vec<Value<'a>>,
 }
 
@@ -281,6 +281,7 @@ impl<'a> Run<'_, 'a> {
                 postcard::take_from_bytes(code).map_err(|_| create_code_error())?;
             let skipped_bytes = match instruction {
                 Instruction::Return => break,
+                _ if self.is_prediction => self.predict_instruction(instruction)?,
                 _ => self.execute_instruction(instruction)?,
             };
             code = remainder
@@ -291,7 +292,7 @@ impl<'a> Run<'_, 'a> {
     }
 
     /// Returns the number of bytes of code to skip.
-    fn execute_instruction(&mut self, instruction: Instruction<'a>) -> ScriptResult<u32> {
+    pub fn execute_instruction(&mut self, instruction: Instruction<'a>) -> ScriptResult<u32> {
         let result = match instruction {
             Instruction::Null => Value::Null,
             Instruction::Boolean(boolean) => Value::Boolean(boolean),

@@ -1,17 +1,21 @@
 //! Predicts the members that a script sets, so that a gateway can map new fields before the script is logged.
 //!
 //! Every statement runs once, whatever its conditions, on a row that has a sample value in each mapped field.
+//! The prediction only decides whether the gateway reads the row, so it may have members that no run sets.
 
 use bumpalo::Bump;
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
-use freshdex_core::operation::{SemanticsVersion, SourceValue};
+use freshdex_core::operation::{ScriptError, SemanticsVersion, SourceValue};
 use freshdex_core::schema::{FieldKind, Member};
 
-use crate::value::Value;
+use crate::code::{Instruction, Method};
+use crate::heap::Origin;
+use crate::interpreter::Run;
+use crate::value::{ScriptResult, Value, create_argument_error};
 use crate::{Interpreter, RowMetadata, Script};
 
-/// A noncharacter. A key that contains it is computed from the row, and so cannot be predicted.
+/// A noncharacter. It also stands for any value that only the row can tell.
 const SAMPLE_TEXT: &str = "\u{fdd0}";
 /// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
 const WORK_PER_INPUT_BYTE: usize = 64;
@@ -33,11 +37,20 @@ impl Script {
             .then(|| self.member_names.iter().cloned().collect())
     }
 
-    /// Returns a JSON object with a value of the expected type for each member that the script may set. It is `None` if
-    /// the script names only mapped fields that are not objects.
-    pub fn predict_members(&self, schema: &Schema, params_json: &str) -> Option<String> {
+    /// Returns a JSON object with the unmapped members that the script may set. It is `None` if the script names only
+    /// mapped fields that are not objects. Fails if only a run on the row can tell.
+    pub fn predict_members(
+        &self,
+        schema: &Schema,
+        params_json: &str,
+    ) -> Result<Option<String>, ScriptError> {
+        if schema.has_changed_dynamic() && self.list_patched_members(schema).is_none() {
+            return Err(create_argument_error(
+                "the script can write values that precede [dynamic]",
+            ));
+        }
         if self.names_only_leaves(schema) {
-            return None;
+            return Ok(None);
         }
         let arena = Bump::new();
         let mut read_sample = |name| {
@@ -54,20 +67,68 @@ impl Script {
             SemanticsVersion::CURRENT,
             &arena,
         );
-        let mut run = interpreter.start_run(row, &mut read_sample).ok()?;
+        let mut run = interpreter.start_run(row, &mut read_sample)?;
         run.is_prediction = true;
         let code_bytes: usize = self.statements.iter().map(Vec::len).sum();
         run.heap
             .limit_work(MIN_WORK_BYTES + WORK_PER_INPUT_BYTE * (code_bytes + params_json.len()));
         for code in &self.statements {
-            // A statement can fail because its condition is false for the sample.
-            run.execute_code(code).ok();
+            run.execute_code(code)?;
         }
-        run.assign_source(Value::Source).ok()?;
-        let effect = run.create_effect().ok()?;
-        let mut members = JsonValue::parse_text(str::from_utf8(&effect.members_json).ok()?).ok()?;
+        // Another branch may give these valid values.
+        run.operation = Value::String("index");
+        run.assign_source(Value::Source)?;
+        let effect = run.create_effect()?;
+        let json = String::from_utf8_lossy(&effect.members_json);
+        let mut members =
+            JsonValue::parse_source(&json).map_err(|error| create_argument_error(error.message))?;
         retain_unmapped_keys(schema, &mut members, "");
-        Some(members.to_string())
+        Ok(Some(members.to_string()))
+    }
+}
+
+impl<'a> Run<'_, 'a> {
+    /// Like [`Self::execute_instruction`], but a sample object also stands for an array of objects, and an instruction
+    /// that fails for the samples yields [`SAMPLE_TEXT`].
+    pub fn predict_instruction(&mut self, instruction: Instruction<'a>) -> ScriptResult<u32> {
+        use Instruction::{Call, Get, Set};
+        let is_sample = |value| matches!(value, Value::Map(index) if matches!(self.heap.maps[index].origin, Origin::Member(_)));
+        let is_index = |key| !matches!(key, Value::String(text) if text != SAMPLE_TEXT);
+        let mut reads_sample = false;
+        let added_elements = match (instruction, &self.stack[..]) {
+            (Get | Call(Method::Get | Method::Remove), &[.., object, key]) if is_sample(object) => {
+                if is_index(key) {
+                    self.stack.pop();
+                    return Ok(0);
+                }
+                reads_sample = true;
+                None
+            }
+            (Call(Method::Add | Method::AddAll), &[.., object, value]) if is_sample(object) => {
+                Some((object, value, 1))
+            }
+            (Set, &[.., object, Value::Int(_), value]) if is_sample(object) => {
+                Some((object, value, 2))
+            }
+            _ => None,
+        };
+        if let Some((object, value, argument_count)) = added_elements {
+            self.stack.truncate(self.stack.len() - argument_count);
+            for element in self.list_maps(value)? {
+                self.call_method(object, Method::PutAll, [element, Value::Null])?;
+            }
+            return Ok(0);
+        }
+        let result = self.execute_instruction(instruction);
+        self.heap.count_work(0)?;
+        // A sample lacks the values that are only stored.
+        let is_unknown = match result {
+            Ok(_) => reads_sample && self.stack.pop_if(|value| *value == Value::Null).is_some(),
+            Err(_) => !matches!(instruction, Instruction::JumpIfFalse(_)),
+        };
+        self.stack
+            .extend(is_unknown.then_some(Value::String(SAMPLE_TEXT)));
+        Ok(result.unwrap_or(0))
     }
 }
 
@@ -97,12 +158,14 @@ fn create_sample<'a>(schema: &Schema, member: &'a Member) -> JsonValue<'a> {
     sample
 }
 
-/// Removes the mapped fields, whose samples need not be valid values, and the keys that are computed from samples.
+/// Removes the mapped fields, whose samples need not be valid values.
 fn retain_unmapped_keys(schema: &Schema, value: &mut JsonValue<'_>, prefix: &str) {
     match value {
         JsonValue::Object(members) => members.retain_mut(|(key, value)| {
             let path = format!("{prefix}{key}");
-            let is_kept = !key.contains(SAMPLE_TEXT) && schema.find_field(&path).is_none();
+            let is_unknown_object =
+                matches!(value, JsonValue::String(_)) && schema.objects.contains_key(&path);
+            let is_kept = !is_unknown_object && schema.find_field(&path).is_none();
             if is_kept {
                 retain_unmapped_keys(schema, value, &(path + "."));
             }

@@ -150,19 +150,17 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
             .unwrap()
             .predict_members(&schema, r#"{"doc":{"on":true}}"#)
     };
-    assert_eq!(predict("ctx._source.price--"), None);
-    assert_eq!(
-        predict(&format!(
-            "def s = 'x'; {} ctx._source.s = s",
-            "s += s;".repeat(20)
-        )),
-        Some("{}".to_owned())
-    );
+    assert_eq!(predict("ctx._source.price--").unwrap(), None);
+    let doublings = "s += s;".repeat(20);
+    assert!(predict(&format!("def s = 'x'; {doublings} ctx._source.s = s")).is_err());
+    let mapped_elements =
+        "ctx._source.size[0].width++; ctx._source.size.add(['width': 1]); ctx._source.tag.add('a')";
+    assert_eq!(predict(mapped_elements).unwrap().unwrap(), r#"{"size":{}}"#);
     let text = "if (ctx._source.absent > 1) ctx._source.sale = ctx._source.price * 0.5; else ctx._source.putAll(params.doc);
                 ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1; ctx._source.remove('on')";
     assert_eq!(
-        serde_json::from_str::<Value>(&predict(text).unwrap()).unwrap(),
-        json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}})
+        serde_json::from_str::<Value>(&predict(text).unwrap().unwrap()).unwrap(),
+        json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}, "absent": "\u{fdd0}", "\u{fdd0}": 1})
     );
 }
 

@@ -4,13 +4,12 @@
 //!
 //! Invariant: the operations are sent with a later definition only if parsing them with it would encode the same ones.
 
-use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
 use freshdex_core::Schema;
 use freshdex_core::catalog::Access;
-use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::service::{Index, IndexId};
 use tokio::sync::OnceCell;
 
@@ -18,11 +17,52 @@ use crate::dispatch::Api;
 
 /// A smaller body is parsed again in less time than a change of the catalog takes.
 const MIN_BODY_BYTES: usize = 1 << 20;
-/// Bounds the memory of a [`KeySet`].
-const MAX_KEY_COUNT: usize = 1 << 16;
+/// The bits that one key sets in a [`KeySet`].
+const BITS_PER_KEY: u64 = 4;
 
-/// The segments of all object keys of a body.
-type KeySet = BTreeSet<String>;
+/// A Bloom filter of the segments of all object keys of a body, with one bit per byte of the body. A false positive costs
+/// one more parse.
+struct KeySet {
+    words: Vec<u64>,
+}
+
+impl KeySet {
+    /// A line with a syntax error is invalid for any schema, so its other keys do not matter.
+    fn from_body(body: &[u8]) -> Self {
+        let mut keys = Self {
+            words: vec![0; body.len() / 64 + 1],
+        };
+        for mut line in body.split(|&byte| byte == b'\n').flat_map(decode_text) {
+            while let Some(offset) = line.find('"') {
+                let mut reader = JsonReader::new(&line[offset..]);
+                let Ok(string) = reader.read_string() else {
+                    break;
+                };
+                if reader.consume_byte(b':') {
+                    for segment in string.split('.') {
+                        let (index, mask) = keys.locate_bits(segment);
+                        keys.words[index] |= mask;
+                    }
+                }
+                line = reader.get_remainder();
+            }
+        }
+        keys
+    }
+
+    /// Returns the index of the word of `segment`, and the mask of its bits.
+    fn locate_bits(&self, segment: &str) -> (usize, u64) {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(segment);
+        let mask =
+            (0..BITS_PER_KEY).fold(0, |mask, index| mask | 1 << ((hash >> (6 * index)) % 64));
+        ((hash >> 32) as usize % self.words.len(), mask)
+    }
+
+    fn may_contain(&self, segment: &str) -> bool {
+        let (index, mask) = self.locate_bits(segment);
+        self.words[index] & mask == mask
+    }
+}
 
 pub(super) struct ParsedBody {
     body: Bytes,
@@ -47,8 +87,8 @@ impl ParsedBody {
             let body = self.body.clone();
             let work = api
                 .body_reader
-                .run_sized_work(body.len(), move || Ok(list_body_keys(&body)));
-            work.await.ok()?
+                .run_sized_work(body.len(), move || Ok(KeySet::from_body(&body)));
+            work.await.ok()
         };
         let keys = self.keys.get_or_init(list_keys).await.as_ref()?;
         let mut current = None::<Index>;
@@ -70,37 +110,6 @@ impl ParsedBody {
     }
 }
 
-fn list_body_keys(body: &[u8]) -> Option<KeySet> {
-    let mut keys = KeySet::new();
-    for line in body.split(|&byte| byte == b'\n') {
-        let line = decode_text(line).ok()?.trim_ascii();
-        if line.len() > MAX_DOCUMENT_BYTES {
-            return None;
-        }
-        if !line.is_empty() {
-            add_keys(&JsonValue::parse_text(line).ok()?, &mut keys)?;
-        }
-    }
-    Some(keys)
-}
-
-fn add_keys(value: &JsonValue<'_>, keys: &mut KeySet) -> Option<()> {
-    match value {
-        JsonValue::Array(elements) => elements
-            .iter()
-            .try_for_each(|element| add_keys(element, keys)),
-        JsonValue::Object(members) => members.iter().try_for_each(|(key, child)| {
-            for segment in key.split('.') {
-                if !keys.contains(segment) {
-                    (keys.len() < MAX_KEY_COUNT).then(|| keys.insert(segment.to_owned()))?;
-                }
-            }
-            add_keys(child, keys)
-        }),
-        _ => Some(()),
-    }
-}
-
 /// Returns whether `new` differs from `old` only by members, leaves and objects that no document with `keys` has.
 fn adds_only_other_paths(old: &Schema, new: &Schema, keys: &KeySet) -> bool {
     let Some(changes) = new.changes.get(old.changes.len()..) else {
@@ -108,7 +117,7 @@ fn adds_only_other_paths(old: &Schema, new: &Schema, keys: &KeySet) -> bool {
     };
     let mut reverted = new.clone();
     reverted.revert_to_version(old.get_version());
-    let is_absent = |path: &String| path.split('.').any(|segment| !keys.contains(segment));
+    let is_absent = |path: &String| path.split('.').any(|segment| !keys.may_contain(segment));
     let adds_only_other_objects = changes.iter().all(|change| {
         change.field_kinds.is_empty()
             && change

@@ -1,45 +1,46 @@
 //! Reads the rows that decide which values of a batch's updates are mapped.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshdex_core::search::SourceFilter;
-use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::operation::{Condition, OperationKind, encode_operation, set_semantics_version};
+use freshdex_core::search::{Document, SourceFilter};
+use freshdex_core::service::{Index, ShardOperations};
+use freshdex_core::{Error, ErrorKind, Result, Version};
 
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
 use crate::write::{RowRequest, StoredRows};
 
-/// If the sources exceed the limit of one read, it returns a part of the rows.
+/// If the sources exceed the limit of one read, a part of the rows has none.
 pub async fn read_stored_rows(
     api: &Api,
     index: &Index,
     request: RowRequest,
 ) -> Result<Arc<StoredRows>> {
     let mut keys = Vec::from_iter(request.keys);
-    let source_count = if request.needs_sources { keys.len() } else { 0 };
+    keys.sort_by_cached_key(|key| !request.scripted_keys.contains(key));
+    let mut source_count = if request.needs_sources { keys.len() } else { 0 };
     let mut quota = SourceQuota::new(&api.response_budget, source_count)?;
-    let documents = loop {
+    let mut documents = loop {
         let filter = SourceFilter {
-            is_disabled: !request.needs_sources,
             limit_bytes: Some(quota.get_limit_bytes()),
             ..SourceFilter::default()
         };
-        match api.service.get_documents(index, keys.clone(), filter).await {
+        match read_documents(api, index, &keys[..source_count], filter).await {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => match quota.raise_limit()
             {
-                Err(error) if error.kind == ErrorKind::InvalidRequest => {
-                    keys.truncate(keys.len() / 2)
-                }
+                Err(error) if error.kind == ErrorKind::InvalidRequest => source_count /= 2,
                 result => result?,
             },
-            // A 504 would say that the write may have been applied.
-            Err(error) if error.kind == ErrorKind::DeadlineExceeded => {
-                return Err(Error::unavailable(error.message));
-            }
             result => break result?,
         }
     };
+    let filter = SourceFilter {
+        is_disabled: true,
+        ..SourceFilter::default()
+    };
+    documents.extend(read_documents(api, index, &keys[source_count..], filter).await?);
     drop(quota);
     let mut credit = api.response_budget.create_credit(None);
     let sources = documents
@@ -47,8 +48,83 @@ pub async fn read_stored_rows(
         .flatten()
         .map(|document| &document.source_json);
     credit.reserve_bytes(sources.map(|json| json.len() as u64).sum())?;
+    let missing_keys = (keys.iter().zip(&documents))
+        .filter(|(_, document)| request.needs_deletes && document.is_none())
+        .map(|(key, _)| key.clone());
+    let missing_keys = Vec::from_iter(missing_keys);
     Ok(Arc::new(StoredRows {
+        deleted_versions: read_deleted_versions(api, index, missing_keys).await?,
         documents: keys.into_iter().zip(documents).collect(),
         _credit: credit,
     }))
+}
+
+async fn read_documents(
+    api: &Api,
+    index: &Index,
+    keys: &[String],
+    filter: SourceFilter,
+) -> Result<Vec<Option<Document>>> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let result = api
+        .service
+        .get_documents(index, keys.to_vec(), filter)
+        .await;
+    result.map_err(convert_timeout)
+}
+
+/// A 504 would say that the client's write may have been applied.
+fn convert_timeout(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::DeadlineExceeded | ErrorKind::OutcomeUnknown => {
+            Error::unavailable(error.message)
+        }
+        _ => error,
+    }
+}
+
+/// Returns the `_version` of each remembered delete of `keys`. Only an update whose condition never holds reports it.
+async fn read_deleted_versions(
+    api: &Api,
+    index: &Index,
+    keys: Vec<String>,
+) -> Result<BTreeMap<String, u64>> {
+    if keys.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let mut keys_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for key in keys {
+        keys_by_shard
+            .entry(index.definition.route_key(&key))
+            .or_default()
+            .push(key);
+    }
+    let semantics = api.service.get_cluster_version().get_semantics();
+    let condition = Condition::IfSequenceNumber(Version::MAX);
+    let mut shards = Vec::new();
+    for (&shard_id, keys) in &keys_by_shard {
+        let mut encoded = Vec::new();
+        for key in keys {
+            let offset = encoded.len();
+            encode_operation(&mut encoded, OperationKind::Update, condition, key, |_| {
+                Ok::<(), Error>(())
+            })?;
+            set_semantics_version(&mut encoded, offset, semantics);
+        }
+        shards.push(ShardOperations {
+            shard_id,
+            operation_count: keys.len() as u32,
+            encoded: encoded.into(),
+        });
+    }
+    let results = (api.service.write_batch(index, shards).await).map_err(convert_timeout)?;
+    let versions = results
+        .into_iter()
+        .flatten()
+        .map(|result| result.document_version);
+    Ok((keys_by_shard.into_values().flatten().zip(versions))
+        .filter(|&(_, version)| version > 0)
+        .collect())
 }

@@ -100,16 +100,19 @@ impl From<Error> for SourceError {
 impl Batch {
     /// Creates an empty batch with space for about `item_count` items of `body_bytes` in total.
     pub(crate) fn new(target: Target, body_bytes: usize, item_count: usize) -> Self {
-        let shard_count = match &target {
-            Target::Index(definition, _) => definition.get_shard_count() as usize,
-            Target::Unresolved { .. } => 0,
+        let (shard_count, mappings_bytes) = match &target {
+            Target::Index(definition, _) => (
+                definition.get_shard_count() as usize,
+                definition.mappings_json.len(),
+            ),
+            Target::Unresolved { .. } => (0, 0),
         };
         Self {
             target,
             items: Vec::with_capacity(item_count),
             keys: String::with_capacity(item_count * 20),
             shard_positions: Vec::new(),
-            new_fields: NewFields::default(),
+            new_fields: NewFields::new(mappings_bytes),
             needs_index: false,
             may_refuse_request: true,
             buffers: vec![ShardBuffer::default(); shard_count],

@@ -6,21 +6,24 @@ use std::sync::Arc;
 
 use bumpalo::Bump;
 use bytes::Bytes;
+use freshdex_core::document::nest_dotted_keys;
 use freshdex_core::json::{JsonValue, decode_text};
-use freshdex_core::operation::{Condition, OperationResult, OperationStatus, SemanticsVersion};
+use freshdex_core::operation::{Condition, SemanticsVersion};
 use freshdex_core::search::Document;
-use freshdex_core::{Schema, Version};
+use freshdex_core::{ErrorKind, Schema, Version};
 use freshdex_flow::Credit;
 use freshdex_script::{Interpreter, RowMetadata};
 
-use super::{Action, InlineScript};
+use super::{Action, InlineScript, validate_document};
 
-/// After this many bytes of rows and of scripts' work, the outcome of each further item of a batch is unknown.
+/// After this many bytes of rows and of scripts' work, the further items of a batch are evaluated without sources.
 const MAX_WORK_BYTES: usize = 128 << 20;
 
 /// Rows that were read after the request's arrival.
 pub struct StoredRows {
     pub documents: BTreeMap<String, Option<Document>>,
+    /// The `_version` of the remembered deletes of missing rows, if they were requested.
+    pub deleted_versions: BTreeMap<String, u64>,
     /// Accounts for the sources.
     pub _credit: Credit,
 }
@@ -40,7 +43,7 @@ pub(super) struct ItemRequest<'a> {
 
 #[derive(Clone)]
 struct Row {
-    /// Empty if the sources were not read.
+    /// Empty if it is unknown.
     source_json: Bytes,
     document_version: u64,
     /// `None` once an item has changed the row.
@@ -50,14 +53,15 @@ struct Row {
 #[derive(Clone)]
 enum RowState {
     Unknown,
-    Missing,
+    Missing { deleted_version: Option<u64> },
     Exists(Row),
 }
 
 pub(super) enum Outcome {
     /// Any value of the item may be written.
     Unknown,
-    Refused(OperationResult),
+    /// The row is missing, or the condition fails.
+    Refused,
     Applied {
         has_row: bool,
         /// The patch or the document that an update writes.
@@ -84,6 +88,7 @@ pub(super) struct UpdateParts<'v, 'a> {
     pub script: Option<&'v JsonValue<'a>>,
     pub is_patch_upserted: bool,
     is_upsert_scripted: bool,
+    detects_noop: bool,
 }
 
 impl<'v, 'a> UpdateParts<'v, 'a> {
@@ -100,6 +105,7 @@ impl<'v, 'a> UpdateParts<'v, 'a> {
             script: body.find_member("script"),
             is_patch_upserted,
             is_upsert_scripted: get_flag("scripted_upsert", false),
+            detects_noop: get_flag("detect_noop", true),
         }
     }
 }
@@ -107,6 +113,10 @@ impl<'v, 'a> UpdateParts<'v, 'a> {
 /// What an item does to its row.
 enum Change {
     None,
+    /// A patch whose values the row has.
+    Noop {
+        patch_json: String,
+    },
     Delete,
     Write {
         written_json: String,
@@ -148,7 +158,9 @@ impl DryRun {
         match (self.states.get(key), self.stored_rows.documents.get(key)) {
             (Some((_, state)), _) => state.clone(),
             (_, None) => RowState::Unknown,
-            (_, Some(None)) => RowState::Missing,
+            (_, Some(None)) => RowState::Missing {
+                deleted_version: self.stored_rows.deleted_versions.get(key).copied(),
+            },
             (_, Some(Some(document))) => RowState::Exists(Row {
                 source_json: document.source_json.clone(),
                 document_version: document.document_version,
@@ -158,65 +170,58 @@ impl DryRun {
     }
 
     fn evaluate_known_row(&mut self, schema: &Schema, item: ItemRequest<'_>) -> Option<Evaluation> {
-        let state = self.get_state(item.key);
-        let row = match &state {
-            _ if self.work_bytes > MAX_WORK_BYTES => return None,
+        let mut state = self.get_state(item.key);
+        if let RowState::Exists(row) = &mut state
+            && self.work_bytes > MAX_WORK_BYTES
+        {
+            row.source_json.clear();
+        }
+        let (row, version) = match &state {
             RowState::Unknown => return None,
-            RowState::Missing => None,
-            RowState::Exists(row) => Some(row),
+            RowState::Missing { deleted_version } => (None, *deleted_version),
+            RowState::Exists(row) => (Some(row), Some(row.document_version)),
         };
-        let version = row.map(|row| row.document_version);
         let next_version = version.unwrap_or(0).saturating_add(1);
         let (is_satisfied, document_version) = match (item.condition, row) {
             (Condition::None, _) => (true, next_version),
             (Condition::IfSequenceNumber(_), None) => (false, next_version),
             (Condition::IfSequenceNumber(expected), Some(row)) => {
-                (row.sequence_number? == expected, next_version)
+                (row.sequence_number == Some(expected), next_version)
             }
             (Condition::External(new), _) => (version < Some(new), new),
             (Condition::ExternalOrEqual(new), _) => (version <= Some(new), new),
         };
-        let refuse = |status| {
-            let outcome = match row.map_or(Some(0), |row| row.sequence_number) {
-                Some(sequence_number) if !self.states.contains_key(item.key) => {
-                    Outcome::Refused(OperationResult {
-                        status,
-                        document_version: version.unwrap_or(0),
-                        sequence_number,
-                        detail: None,
-                    })
-                }
-                // Only apply knows whether the earlier items succeed.
-                _ if status == OperationStatus::VersionConflict => Outcome::Unknown,
-                _ => Outcome::Applied {
-                    has_row: false,
-                    written_json: "{}".to_owned(),
-                },
-            };
+        let refuse = || {
             Some(Evaluation {
-                outcome,
+                outcome: Outcome::Refused,
                 new_state: state.clone(),
             })
         };
         let body = match item.action {
-            Action::Update => JsonValue::parse_text(item.source).ok()?,
+            Action::Update => JsonValue::parse_source(item.source).ok()?,
             _ => JsonValue::Null,
         };
         let parts = UpdateParts::from_body(&body, item);
         let change = match item.action {
             Action::Update if row.is_none() && parts.upsert.is_none() => {
-                return refuse(OperationStatus::DocumentMissing);
+                return refuse();
             }
-            Action::Create if row.is_some() => return refuse(OperationStatus::VersionConflict),
-            _ if !is_satisfied => return refuse(OperationStatus::VersionConflict),
+            Action::Create if row.is_some() => return refuse(),
+            _ if !is_satisfied => return refuse(),
             Action::Delete => Change::Delete,
             Action::Update => self.evaluate_update(schema, item, &parts, row)?,
-            Action::Index | Action::Create => create_replacement(item.source.to_owned()),
+            Action::Index | Action::Create => create_replacement(schema, item.source.to_owned()),
         };
         let has_row = row.is_some();
         let (written_json, new_state) = match change {
             Change::None => ("{}".to_owned(), state),
-            Change::Delete => ("{}".to_owned(), RowState::Missing),
+            Change::Noop { patch_json } => (patch_json, state),
+            Change::Delete => (
+                "{}".to_owned(),
+                RowState::Missing {
+                    deleted_version: Some(document_version),
+                },
+            ),
             Change::Write {
                 written_json,
                 source_json,
@@ -249,10 +254,10 @@ impl DryRun {
         row: Option<&Row>,
     ) -> Option<Change> {
         let Some(row) = row else {
-            let document = parts.upsert?.to_string();
+            let document = create_stored_form(schema, &parts.upsert?.to_string());
             return match parts.script.filter(|_| parts.is_upsert_scripted) {
                 Some(script) => self.run_script(schema, item, script, &document, None),
-                None => Some(create_replacement(document)),
+                None => Some(create_replacement(schema, document)),
             };
         };
         let source_json = decode_text(&row.source_json).ok()?;
@@ -261,18 +266,33 @@ impl DryRun {
                 schema,
                 item,
                 script,
-                Some(source_json).filter(|json| !json.is_empty())?,
+                source_json,
                 Some(row.document_version),
             );
         }
-        let patch = parts.patch?;
-        let merged_json = JsonValue::parse_text(source_json).map(|mut source| {
-            source.merge_patch(patch.clone());
-            source.to_string()
-        });
+        let mut patch = parts.patch?.clone();
+        let patch_json = patch.to_string();
+        let mut merged_json = String::new();
+        if let Ok(mut source) = JsonValue::parse_source(source_json) {
+            nest_dotted_keys(schema, &mut source);
+            let mut merger = PatchMerger {
+                implied_objects: nest_dotted_keys(schema, &mut patch),
+                patch_bytes: patch_json.len(),
+                work_bytes: self.work_bytes + source_json.len(),
+                has_changed: !parts.detects_noop,
+            };
+            merger.merge_value(&mut source, &patch, "");
+            self.work_bytes = merger.work_bytes;
+            if self.work_bytes <= MAX_WORK_BYTES {
+                if !merger.has_changed {
+                    return Some(Change::Noop { patch_json });
+                }
+                merged_json = source.to_string();
+            }
+        }
         Some(Change::Write {
-            written_json: patch.to_string(),
-            source_json: merged_json.unwrap_or_default().into(),
+            written_json: patch_json,
+            source_json: merged_json.into(),
         })
     }
 
@@ -284,6 +304,13 @@ impl DryRun {
         source_json: &str,
         document_version: Option<u64>,
     ) -> Option<Change> {
+        if source_json.is_empty() || self.work_bytes > MAX_WORK_BYTES {
+            // Apply refuses a result with a field that no other item has added, and the client repeats the item.
+            return Some(Change::Write {
+                written_json: "{}".to_owned(),
+                source_json: Bytes::new(),
+            });
+        }
         let script = InlineScript::parse_value(script).ok()?;
         let arena = Bump::new();
         let mut interpreter =
@@ -303,12 +330,20 @@ impl DryRun {
             ("index", Some(_)) | ("create", None) => {
                 let source_json =
                     String::from_utf8(effect.create_source(source_json).ok()?).ok()?;
-                if !effect.is_patch() || document_version.is_none() {
-                    return Some(create_replacement(source_json));
+                let is_patch = effect.is_patch() && document_version.is_some();
+                let patch_json = String::from_utf8(effect.members_json).ok()?;
+                let written_json = if is_patch { &patch_json } else { &source_json };
+                if validate_document(schema, item.semantics, written_json)
+                    .is_err_and(|error| error.kind != ErrorKind::UnmappedField)
+                {
+                    return Some(Change::None);
+                }
+                if !is_patch {
+                    return Some(create_replacement(schema, source_json));
                 }
                 Change::Write {
-                    written_json: String::from_utf8(effect.members_json).ok()?,
-                    source_json: source_json.into(),
+                    written_json: patch_json,
+                    source_json: create_stored_form(schema, &source_json).into(),
                 }
             }
             ("delete", Some(_)) => Change::Delete,
@@ -317,9 +352,70 @@ impl DryRun {
     }
 }
 
-fn create_replacement(json: String) -> Change {
+fn create_replacement(schema: &Schema, json: String) -> Change {
     Change::Write {
-        source_json: json.clone().into(),
+        source_json: create_stored_form(schema, &json).into(),
         written_json: json,
+    }
+}
+
+/// Returns the source that a row has after a write of the document `json`.
+fn create_stored_form(schema: &Schema, json: &str) -> String {
+    let Ok(mut source) = JsonValue::parse_source(json) else {
+        return String::new();
+    };
+    nest_dotted_keys(schema, &mut source);
+    source.to_string()
+}
+
+/// Like [`JsonValue::merge_patch`], but an object that only dotted keys have named applies to each object of an array.
+struct PatchMerger {
+    implied_objects: Vec<String>,
+    patch_bytes: usize,
+    /// The result is incomplete once this exceeds [`MAX_WORK_BYTES`].
+    work_bytes: usize,
+    has_changed: bool,
+}
+
+impl PatchMerger {
+    fn merge_value<'a>(&mut self, value: &mut JsonValue<'a>, patch: &JsonValue<'a>, path: &str) {
+        if !self.merge_objects(value, patch, path) && value != patch {
+            self.has_changed = true;
+            *value = patch.clone();
+        }
+    }
+
+    /// Returns whether `value` has an object that takes `patch`.
+    fn merge_objects<'a>(
+        &mut self,
+        value: &mut JsonValue<'a>,
+        patch: &JsonValue<'a>,
+        path: &str,
+    ) -> bool {
+        match (value, patch) {
+            _ if self.work_bytes > MAX_WORK_BYTES => true,
+            (JsonValue::Object(members), JsonValue::Object(patches)) => {
+                let mut patches =
+                    BTreeMap::from_iter(patches.iter().map(|(key, patch)| (key.clone(), patch)));
+                for (key, value) in members.iter_mut() {
+                    if let Some(patch) = patches.remove(&*key) {
+                        self.work_bytes += path.len();
+                        self.merge_value(value, patch, &format!("{path}.{key}"));
+                    }
+                }
+                self.has_changed |= !patches.is_empty();
+                members.extend(patches.into_iter().map(|(key, patch)| (key, patch.clone())));
+                true
+            }
+            (JsonValue::Array(elements), _)
+                if self.implied_objects.iter().any(|other| *other == path[1..]) =>
+            {
+                self.work_bytes += elements.len() * self.patch_bytes;
+                (elements.iter_mut()).fold(false, |is_found, element| {
+                    is_found | self.merge_objects(element, patch, path)
+                })
+            }
+            _ => false,
+        }
     }
 }

@@ -10,16 +10,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshdex_core::document::check_document_size;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
 use freshdex_core::operation::Condition;
 use freshdex_core::{ErrorKind, Result, Schema};
 
+use super::Action;
 use super::batch::SourceError;
 use super::dry_run::{DryRun, ItemRequest, Outcome, StoredRows, UpdateParts};
-use super::response::create_item_error;
 use super::update::{UpdateForm, validate_document};
-use super::{Action, InlineScript};
 
 /// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
 const MAX_STORED_PATH_BYTES: usize = 1024;
@@ -31,7 +31,11 @@ type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> Result<(), Sour
 #[derive(Default)]
 pub struct RowRequest {
     pub keys: BTreeSet<String>,
+    /// Those of `keys` that a script with an unmapped value changes. Their sources are read first.
+    pub scripted_keys: BTreeSet<String>,
     pub needs_sources: bool,
+    /// Whether the versions of remembered deletes can decide what an item writes.
+    pub needs_deletes: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +43,8 @@ pub struct NewFields {
     extended_schema: Option<Box<Schema>>,
     /// One element per item that adds a field.
     pub documents: Vec<Vec<NewField>>,
+    /// An upper bound for the size of the mapping with `documents`.
+    mappings_bytes: usize,
     /// `None` if the rows have been read, or if each update is known to be applied.
     row_request: Option<RowRequest>,
     pub(super) dry_run: Option<Box<DryRun>>,
@@ -49,6 +55,13 @@ fn is_unmapped(result: &Result<(), SourceError>) -> bool {
 }
 
 impl NewFields {
+    pub fn new(mappings_bytes: usize) -> Self {
+        Self {
+            mappings_bytes,
+            ..Self::default()
+        }
+    }
+
     /// Lets the rows decide which values of an update are mapped. Without `stored_rows`, they are requested.
     pub fn use_stored_rows(&mut self, stored_rows: Option<Arc<StoredRows>>) {
         self.row_request = stored_rows.is_none().then(RowRequest::default);
@@ -75,11 +88,16 @@ impl NewFields {
             self.extended_schema.as_deref().unwrap_or(schema),
             UpdateForm::Mapped,
         );
-        if let (Some(request), Action::Update) = (&mut self.row_request, item.action) {
+        if let Some(request) = &mut self.row_request {
+            request.needs_deletes |= matches!(
+                item.condition,
+                Condition::External(_) | Condition::ExternalOrEqual(_)
+            );
             // Any script can decide what a later item of its row writes. A false positive only reads more.
-            request.needs_sources = request.needs_sources || item.source.contains("\"script\"");
+            request.needs_sources = request.needs_sources
+                || (item.action == Action::Update && item.source.contains("\"script\""));
         }
-        if self.dry_run.is_none() && !is_unmapped(&result) {
+        if self.dry_run.is_none() && !matches!(result, Err(SourceError::Item(_))) {
             return result.map(|()| UpdateForm::Mapped);
         }
         self.resolve_item(schema, item, result, &mut encode)
@@ -95,7 +113,10 @@ impl NewFields {
         encode: ItemEncoder<'_>,
     ) -> Result<UpdateForm, SourceError> {
         let is_mapped = result.is_ok();
-        if !is_unmapped(&result) || self.request_row(item) {
+        // An invalid value fails an update only if it is written.
+        let depends_on_row = is_unmapped(&result)
+            || matches!(result, Err(SourceError::Item(_))) && has_unused_part(item);
+        if !depends_on_row || self.request_row(item) {
             result?;
         }
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
@@ -107,31 +128,39 @@ impl NewFields {
             .filter(|_| item.action == Action::Update)
         {
             _ if is_mapped => UpdateForm::Mapped,
-            None | Some(Outcome::Unknown) => self.extend_schema(schema, |schema, new_fields| {
-                add_all_fields(schema, item, new_fields)
-                    .map_err(SourceError::from_invalid_document)?;
-                encode(schema, UpdateForm::Mapped).map(|()| UpdateForm::Mapped)
-            })?,
-            Some(Outcome::Refused(result)) => {
-                return Err(SourceError::Item(create_item_error(
-                    item.action,
-                    item.key,
-                    result,
-                )));
+            None | Some(Outcome::Unknown) => self.extend_schema(
+                schema,
+                |schema, new_fields| add_all_fields(schema, item, new_fields),
+                |schema| {
+                    let schema = schema.map_err(SourceError::from_invalid_document)?;
+                    encode(schema, UpdateForm::Whole).map(|()| UpdateForm::Whole)
+                },
+            )?,
+            Some(Outcome::Refused) => {
+                encode_mapped_parts(current_schema, UpdateForm::ConditionOnly, encode)?
             }
             Some(Outcome::Applied {
                 has_row,
                 written_json,
-            }) => self.extend_schema(schema, |schema, new_fields| {
-                JsonValue::parse_text(written_json)
-                    .and_then(|written| schema.add_fields_of(&written, new_fields))
-                    .and_then(|()| match new_fields.is_empty() {
+            }) => self.extend_schema(
+                schema,
+                |schema, new_fields| {
+                    schema.add_fields_of(&JsonValue::parse_source(written_json)?, new_fields)?;
+                    match new_fields.is_empty() {
                         true => Ok(()),
                         false => validate_document(schema, item.semantics, written_json),
-                    })
-                    .map_err(SourceError::from_invalid_document)?;
-                encode_mapped_parts(schema, *has_row, encode)
-            })?,
+                    }
+                },
+                |schema| {
+                    let schema = schema.map_err(SourceError::from_invalid_document)?;
+                    let form = match has_row {
+                        true => UpdateForm::WithoutUpsert,
+                        false if has_unused_part(item) => UpdateForm::WithoutPatch,
+                        false => UpdateForm::Whole,
+                    };
+                    encode_mapped_parts(schema, form, encode)
+                },
+            )?,
         };
         if let Some((dry_run, evaluation)) = self.dry_run.as_mut().zip(evaluation) {
             dry_run.record_item(item, evaluation);
@@ -148,7 +177,7 @@ impl NewFields {
         else {
             return false;
         };
-        let Ok(body) = JsonValue::parse_text(item.source) else {
+        let Ok(body) = JsonValue::parse_source(item.source) else {
             return false;
         };
         let parts = UpdateParts::from_body(&body, item);
@@ -156,58 +185,69 @@ impl NewFields {
             return false;
         }
         request.keys.insert(item.key.to_owned());
-        request.needs_sources |= parts.script.is_some();
+        request
+            .scripted_keys
+            .extend(parts.script.map(|_| item.key.to_owned()));
+        request.needs_deletes |=
+            parts.script.is_some() && item.index > 0 && item.source.contains("_version");
+        // A condition still holds after an earlier patch that is a `noop`.
+        request.needs_sources |=
+            parts.script.is_some() || (item.condition != Condition::None && item.index > 0);
         true
     }
 
     /// Maps the values of a row that were stored without a mapping. It skips a value that the mapping refuses, and fails
     /// at the limit of fields.
     pub(super) fn add_stored_fields(&mut self, schema: &Schema, source_json: &str) -> Result<()> {
-        let mut add_member = |path: &str, value: JsonValue<'_>| {
-            let document = JsonValue::Object(vec![(path.to_owned().into(), value)]);
-            self.extend_schema(schema, |schema, new_fields| {
-                schema.add_fields_of(&document, new_fields)
-            })
-        };
         JsonReader::new(source_json).read_object(|reader, name| {
             let member = JsonValue::read_value(reader)?;
-            if add_member(&name, member.clone()).is_ok() {
+            let document = JsonValue::Object(vec![(name.clone(), member.clone())]);
+            let result = self.extend_schema(
+                schema,
+                |schema, new_fields| schema.add_fields_of(&document, new_fields),
+                |schema| schema.map(drop),
+            );
+            if result.is_ok() {
                 return Ok(());
             }
             let mut scalars = BTreeMap::new();
             collect_scalars(&name, member, &mut scalars);
             // In descending order, the fields of an object precede a scalar at its path.
             for (path, values) in scalars.into_iter().rev() {
-                let widest_value = values.iter().max_by_key(|value| rank_type(value)).cloned();
-                let mut strings = values.clone();
-                strings.retain(|value| matches!(value, JsonValue::String(_)));
-                if let Err(error) =
-                    add_member(&path, JsonValue::Array(values)).or_else(|_| match widest_value {
-                        // Strings of different detected types, such as a date and a word, are text.
-                        Some(JsonValue::String(_)) => add_member(&path, JsonValue::Array(strings))
-                            .or_else(|_| add_member(&path, JsonValue::String("text".into()))),
-                        value => add_member(&path, value.unwrap_or(JsonValue::Null)),
-                    })
-                    && error.kind == ErrorKind::MappingConflict
+                let result = self.extend_schema(
+                    schema,
+                    |schema, new_fields| schema.add_widest_field(&path, &values, new_fields),
+                    |schema| schema.map(drop),
+                );
+                if result
+                    .as_ref()
+                    .is_err_and(|error| error.kind == ErrorKind::MappingConflict)
                 {
-                    return Err(error);
+                    return result;
                 }
             }
             Ok(())
         })
     }
 
-    /// Keeps the fields that `change` adds, unless it fails.
+    /// Passes the result of `add_fields` to `encode`, and keeps the fields unless that fails.
     fn extend_schema<T, E>(
         &mut self,
         schema: &Schema,
-        change: impl FnOnce(&mut Schema, &mut Vec<NewField>) -> Result<T, E>,
+        add_fields: impl FnOnce(&mut Schema, &mut Vec<NewField>) -> Result<()>,
+        encode: impl FnOnce(Result<&Schema>) -> Result<T, E>,
     ) -> Result<T, E> {
         let schema = self
             .extended_schema
             .get_or_insert_with(|| Box::new(schema.clone()));
         let mut new_fields = Vec::new();
-        let value = schema.apply_change(|schema| change(schema, &mut new_fields))?;
+        let mut mappings_bytes = self.mappings_bytes;
+        let value = schema.apply_change(|schema| {
+            let result = add_fields(schema, &mut new_fields)
+                .and_then(|()| NewField::reserve_size(&new_fields, &mut mappings_bytes));
+            encode(result.map(|()| &*schema))
+        })?;
+        self.mappings_bytes = mappings_bytes;
         if !new_fields.is_empty() {
             self.documents.push(new_fields);
         }
@@ -238,35 +278,30 @@ fn collect_scalars<'a>(
     }
 }
 
-/// A field that is mapped for a scalar also indexes the numbers of a lower rank.
-fn rank_type(value: &JsonValue<'_>) -> u8 {
-    match value {
-        JsonValue::String(_) => 3,
-        JsonValue::Number(text) if text.parse::<i64>().is_err() => 2,
-        JsonValue::Number(_) => 1,
-        _ => 0,
-    }
+/// Returns whether `item` is an update that writes only one of two documents.
+fn has_unused_part(item: ItemRequest<'_>) -> bool {
+    item.action == Action::Update
+        && check_document_size(item.source)
+            .and_then(|()| JsonValue::parse_source(item.source))
+            .is_ok_and(|body| {
+                let parts = UpdateParts::from_body(&body, item);
+                parts.upsert.is_some() && !parts.is_patch_upserted
+            })
 }
 
-/// Encodes an update, without its unused document if that has an unmapped value.
+/// Encodes an update whole, or in `partial_form` if it has an unmapped or an invalid value.
 fn encode_mapped_parts(
     schema: &Schema,
-    has_row: bool,
+    partial_form: UpdateForm,
     encode: ItemEncoder<'_>,
 ) -> Result<UpdateForm, SourceError> {
-    let result = encode(schema, UpdateForm::Whole);
-    if !is_unmapped(&result) {
-        return result.map(|()| UpdateForm::Whole);
+    match encode(schema, UpdateForm::Whole) {
+        Err(SourceError::Item(_)) => encode(schema, partial_form).map(|()| partial_form),
+        result => result.map(|()| UpdateForm::Whole),
     }
-    let form = if has_row {
-        UpdateForm::WithoutUpsert
-    } else {
-        UpdateForm::WithoutPatch
-    };
-    encode(schema, form).map(|()| form)
 }
 
-/// Maps each value that `item` may write.
+/// Maps each value of the documents of `item`.
 fn add_all_fields(
     schema: &mut Schema,
     item: ItemRequest<'_>,
@@ -279,11 +314,6 @@ fn add_all_fields(
     let parts = UpdateParts::from_body(&body, item);
     for document in parts.patch.into_iter().chain(parts.upsert) {
         schema.add_fields_of(document, new_fields)?;
-    }
-    if let Some(Ok(script)) = parts.script.map(InlineScript::parse_value)
-        && let Some(json) = script.predict_new_members(schema)
-    {
-        schema.add_fields_of(&JsonValue::parse_text(&json)?, new_fields)?;
     }
     Ok(())
 }

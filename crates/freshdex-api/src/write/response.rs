@@ -10,6 +10,7 @@ use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 use smallvec::SmallVec;
 
+use super::update::UpdateForm;
 use super::{Action, Batch, Bulk};
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
@@ -203,6 +204,7 @@ impl Bulk {
                         .iter()
                         .flatten()
                         .any(|result| result.status.is_error())
+                    || (batch.items.iter()).any(|item| item.form == UpdateForm::ConditionOnly)
             }
             Err(_) => true,
         });

@@ -5,9 +5,11 @@ use std::sync::{Arc, LazyLock};
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::operation::SemanticsVersion;
 use freshdex_script::{Script, ScriptCall};
 use quick_cache::sync::Cache;
 
+use super::validate_document;
 use crate::error::ApiError;
 
 const MAX_CACHED_SCRIPT_COUNT: usize = 256;
@@ -49,12 +51,16 @@ impl InlineScript {
         })
     }
 
-    /// Returns a JSON object with the members that the script may add to a dynamic mapping.
-    pub fn predict_new_members(&self, schema: &Schema) -> Option<String> {
-        if !schema.may_add_fields() {
-            return None;
-        }
-        self.script.predict_members(schema, &self.params_json)
+    /// Returns whether the script may add a field to a dynamic mapping.
+    pub fn may_add_field(&self, schema: &Schema, semantics: SemanticsVersion) -> bool {
+        schema.may_add_fields()
+            && match self.script.predict_members(schema, &self.params_json) {
+                // Another problem of the predicted members can precede a new field.
+                Ok(json) => {
+                    json.is_some_and(|json| validate_document(schema, semantics, &json).is_err())
+                }
+                Err(_) => true,
+            }
     }
 
     /// Returns a call whose `ctx._now` is the current time.

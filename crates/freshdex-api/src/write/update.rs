@@ -38,6 +38,8 @@ pub(super) enum UpdateForm {
     WithoutUpsert,
     /// Fails if the row exists.
     WithoutPatch,
+    /// Changes nothing, and reports whether the row is missing or the condition fails.
+    ConditionOnly,
 }
 
 impl UpdateForm {
@@ -47,6 +49,7 @@ impl UpdateForm {
         match (self, result.status, result.detail.as_deref()) {
             (Self::Mapped, ..) => false,
             (Self::WithoutUpsert, OperationStatus::DocumentMissing, _) => true,
+            (Self::ConditionOnly, status, _) => !status.is_error(),
             (Self::WithoutPatch, OperationStatus::VersionConflict, _) => {
                 result.sequence_number != 0
             }
@@ -114,21 +117,13 @@ pub(super) fn encode_update(
         }
         Ok::<(), SourceError>(())
     })?;
-    let has_upsert_document = options.upsert_reader.is_some();
     match (form, options.is_upsert()) {
-        (UpdateForm::WithoutPatch, _) if has_upsert_document => {
+        (UpdateForm::WithoutPatch, _) => {
             set_operation_kind(output, operation_offset, OperationKind::Create)
         }
-        (UpdateForm::WithoutPatch, _) => {
+        (UpdateForm::ConditionOnly, _) => {
             output.truncate(operation_offset);
-            // No row has this sequence number.
-            return encode_operation(
-                output,
-                OperationKind::Update,
-                Condition::IfSequenceNumber(0),
-                key,
-                |_| Ok(()),
-            );
+            return encode_operation(output, OperationKind::Update, condition, key, |_| Ok(()));
         }
         (_, true) => set_operation_kind(output, operation_offset, OperationKind::Upsert),
         (_, false) => {}
@@ -172,12 +167,8 @@ fn encode_script(
 ) -> Result<Vec<u8>, SourceError> {
     let script = InlineScript::parse_value(value)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
-    // Any other problem of the predicted members may belong to a branch that does not run.
-    if options.form == UpdateForm::Mapped
-        && let Some(json) = script.predict_new_members(schema)
-        && let Err(error) = validate_document(schema, semantics, &json)
-        && error.kind == ErrorKind::UnmappedField
-    {
+    if options.form == UpdateForm::Mapped && script.may_add_field(schema, semantics) {
+        let error = Error::new(ErrorKind::UnmappedField, "the script may add a field");
         return Err(SourceError::from_invalid_document(error));
     }
     let call = ScriptCall {
@@ -250,7 +241,10 @@ impl<'a> UpdateOptions<'a> {
         reader.read_object::<SourceError>(|reader, name| {
             if name == "doc" && !self.has_patch {
                 self.has_patch = true;
-                if self.form == UpdateForm::WithoutPatch {
+                if matches!(
+                    self.form,
+                    UpdateForm::WithoutPatch | UpdateForm::ConditionOnly
+                ) {
                     return JsonValue::read_value(reader)
                         .map(drop)
                         .map_err(classify_error);

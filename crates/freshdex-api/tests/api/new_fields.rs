@@ -60,3 +60,19 @@ async fn single_update_of_a_changed_row_is_repeated() {
         .expect_json(200);
     assert_eq!(server.lock_state().batches.len(), 2);
 }
+
+#[tokio::test]
+async fn bulk_item_whose_row_appears_before_the_commit_is_not_answered_from_the_read() {
+    let server = start_server().await;
+    server.lock_state().statuses = [("missing", OperationStatus::Noop)].into();
+    let bulk = "{\"update\":{\"_id\":\"missing\"}}\n{\"doc\":{\"added\":1}}\n";
+    let response = server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    assert_eq!(
+        json!([response["errors"], response["items"][0]["update"]["status"]]),
+        json!([true, 429])
+    );
+    assert_eq!(server.lock_state().batches, [["missing Update None ()"]]);
+}

@@ -255,18 +255,13 @@ async fn is_parsed_again(source: &str) -> bool {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the bulk is parsed again")]
-async fn known_issue_large_bulk_with_a_malformed_line_is_parsed_again_after_any_new_field() {
+async fn large_bulk_with_a_malformed_line_is_not_parsed_again_after_an_unrelated_field() {
     assert!(!is_parsed_again("{}").await);
-    assert!(
-        !is_parsed_again("{").await,
-        "known issue: the bulk is parsed again"
-    );
+    assert!(!is_parsed_again("{").await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the bulk is parsed again")]
-async fn known_issue_large_bulk_with_many_keys_is_parsed_again_after_any_new_field() {
+async fn large_bulk_with_many_keys_is_not_parsed_again_after_an_unrelated_field() {
     let format_sources = |source_count: usize| {
         let sources = (0..source_count).map(|row| {
             Value::from_iter((0..100).map(|key| (format!("k{row}_{key}"), Value::Null))).to_string()
@@ -274,10 +269,7 @@ async fn known_issue_large_bulk_with_many_keys_is_parsed_again_after_any_new_fie
         Vec::from_iter(sources).join("\n{\"index\":{}}\n")
     };
     assert!(!is_parsed_again(&format_sources(600)).await);
-    assert!(
-        !is_parsed_again(&format_sources(700)).await,
-        "known issue: the bulk is parsed again"
-    );
+    assert!(!is_parsed_again(&format_sources(700)).await);
 }
 
 #[tokio::test]

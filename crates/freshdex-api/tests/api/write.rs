@@ -114,7 +114,7 @@ async fn bulk_fails_only_invalid_items_and_commits_the_others() {
         ),
         (
             "update",
-            "4",
+            "missing",
             r#"{"doc":{},"upsert":{"size":1}}"#,
             400,
             "mapper_parsing_exception",

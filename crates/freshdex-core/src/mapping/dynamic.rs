@@ -5,11 +5,11 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
-use super::{create_conflict_error, create_unsupported_error};
+use super::{NewField, create_conflict_error, create_unsupported_error};
 use crate::date::{DateFormat, Rounding};
 use crate::json::{JsonValue, write_string};
 use crate::source_filter::matches_wildcard;
-use crate::{Error, Result};
+use crate::{Error, Result, Schema};
 
 const MAX_RULE_COUNT: usize = 200;
 const MAX_PATTERN_BYTES: usize = 1024;
@@ -238,6 +238,54 @@ impl DynamicRules {
             }
         }
         Ok(None)
+    }
+}
+
+impl Schema {
+    /// Like [`Self::add_fields_of`], for stored scalars at `path` whose types may differ. It maps the widest of those.
+    pub fn add_widest_field(
+        &mut self,
+        path: &str,
+        values: &[JsonValue<'_>],
+        new_fields: &mut Vec<NewField>,
+    ) -> Result<()> {
+        use DetectedType::{Date, Double, Long};
+        let mut widest = (None, &JsonValue::Null);
+        let mut date_formats = Vec::new();
+        let mut has_other_string = false;
+        for value in values {
+            let (detected_type, format) = self.dynamic_rules.detect_type(value);
+            let rank = [Long, Double, Date, DetectedType::String]
+                .iter()
+                .position(|other| *other == detected_type);
+            if rank >= widest.0 {
+                widest = (rank, value);
+            }
+            let format = format.unwrap_or(ISO_DATE_FORMAT);
+            date_formats.extend(
+                (detected_type == Date && !date_formats.contains(&format)).then_some(format),
+            );
+            has_other_string |= detected_type != Date && matches!(value, JsonValue::String(_));
+        }
+        let mut value = widest.1.clone();
+        let configured_formats = self.dynamic_rules.date_formats.clone();
+        if has_other_string && !date_formats.is_empty() {
+            value = JsonValue::String("text".into());
+        } else if date_formats.len() > 1 {
+            // The field must read each value with the format that has detected it, which is the first matching one.
+            let formats = configured_formats
+                .as_deref()
+                .unwrap_or(&*DEFAULT_DATE_FORMATS);
+            let texts = formats
+                .iter()
+                .map(DateFormat::get_text)
+                .filter(|text| date_formats.contains(text));
+            let format = DateFormat::compile_text(&Vec::from_iter(texts).join("||"))?;
+            self.dynamic_rules.date_formats = Some(vec![format]);
+        }
+        let result = self.add_fields_of(&JsonValue::Object(vec![(path.into(), value)]), new_fields);
+        self.dynamic_rules.date_formats = configured_formats;
+        result
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::properties::{SchemaBuilder, get_type_name};
-use super::{NewField, check_mappings_size, create_conflict_error, join_path};
+use super::{MAX_MAPPINGS_BYTES, NewField, check_mappings_size, create_conflict_error, join_path};
 use crate::date::DateFormat;
 use crate::json::{JsonMembers, JsonValue};
 use crate::{IndexDefinition, Result};
@@ -19,6 +19,25 @@ const UPDATABLE_PARAMETERS: [&str; 8] = [
     "ignore_malformed",
     "norms",
 ];
+
+impl NewField {
+    /// Adds an upper bound for the text of `fields` to `mappings_bytes`, unless the sum exceeds the limit.
+    pub fn reserve_size(fields: &[Self], mappings_bytes: &mut usize) -> Result<()> {
+        let mut size_bytes = *mappings_bytes;
+        for Self { path, mapping_json } in fields {
+            let name = JsonValue::String(path.rsplit('.').next().unwrap_or_default().into());
+            size_bytes +=
+                r#","properties":{:}"#.len() + name.to_string().len() + mapping_json.len();
+            if size_bytes > MAX_MAPPINGS_BYTES {
+                return Err(create_conflict_error(format!(
+                    "with field [{path:.300}], the mapping exceeds the limit of {MAX_MAPPINGS_BYTES} bytes"
+                )));
+            }
+        }
+        *mappings_bytes = size_bytes;
+        Ok(())
+    }
+}
 
 impl IndexDefinition {
     /// Returns the definition after `PUT _mapping` with the body `mappings_json`.
@@ -42,11 +61,13 @@ impl IndexDefinition {
     pub fn add_new_fields(&self, documents: &[Vec<NewField>]) -> Result<Self> {
         let mut definition = self.clone();
         let mut updates = Vec::new();
+        let mut mappings_bytes = self.mappings_json.len();
         for new_fields in documents {
-            let update_count = updates.len();
+            let (update_count, old_bytes) = (updates.len(), mappings_bytes);
             let result: Result<()> = definition.schema.apply_change(|schema| {
                 for field in new_fields {
                     if schema.add_new_field(field)? {
+                        NewField::reserve_size(std::slice::from_ref(field), &mut mappings_bytes)?;
                         updates.push(wrap_property(
                             &field.path,
                             JsonValue::parse_request(&field.mapping_json)?,
@@ -57,6 +78,7 @@ impl IndexDefinition {
             });
             if result.is_err() {
                 updates.truncate(update_count);
+                mappings_bytes = old_bytes;
             }
         }
         if !updates.is_empty() {

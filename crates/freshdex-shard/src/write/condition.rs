@@ -95,6 +95,13 @@ pub fn decide_operation(
         Condition::ExternalOrEqual(version) => (known_version <= Some(version), version),
     };
     let status = match (kind, current) {
+        // No row has this sequence number. A gateway uses it to learn the version of a remembered delete.
+        (OperationKind::Update, None) if condition == Condition::IfSequenceNumber(Version::MAX) => {
+            return Err(OperationResult {
+                document_version: known_version.unwrap_or(0),
+                ..state.create_result(OperationStatus::DocumentMissing)
+            });
+        }
         (OperationKind::Update, None) => return refuse(OperationStatus::DocumentMissing),
         (OperationKind::Create, Some(_)) => return refuse(OperationStatus::VersionConflict),
         _ if !is_satisfied => return refuse(OperationStatus::VersionConflict),

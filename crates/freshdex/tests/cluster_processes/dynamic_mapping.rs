@@ -24,12 +24,56 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
         |key| update(key, json!({"doc": {"price": 5}, "upsert": {"price": 9.99}}));
     let delete = "{\"delete\":{\"_id\":\"old\"}}\n";
     let conflict = "{\"update\":{\"_id\":\"old\",\"if_seq_no\":99,\"if_primary_term\":1}}\n{\"doc\":{\"price\":5}}\n";
+    let versioned_index = |key: &str, version: u64| {
+        format!(
+            "{}\n{{}}\n",
+            json!({"index": {"_id": key, "version": version, "version_type": "external"}})
+        )
+    };
     let cases = [
         (
             update("new", json!({"doc": {"price": 5}})),
             json!([[404], null]),
         ),
         (conflict.to_owned(), json!([[409], null])),
+        (
+            update("old", json!({"doc": {"stock": 2}})) + conflict,
+            json!([[200, 409], null]),
+        ),
+        (
+            update("old", json!({"doc": {"stock": 2}})) + &conflict.replace("99", "1"),
+            json!([[200, 409], null]),
+        ),
+        (
+            update("old", json!({"doc": {"stock": 10}})) + &conflict.replace("99", "1"),
+            json!([[200, 200], "long"]),
+        ),
+        (
+            update(
+                "old",
+                json!({"doc": {"stock": 2}, "upsert": {"price": {"net": 1}}}),
+            ) + &update("old", json!({"doc": {"price": 1}})),
+            json!([[200, 200], "long"]),
+        ),
+        (
+            update("old", json!({"doc": {}, "upsert": {"stock": "none"}})),
+            json!([[200], null]),
+        ),
+        (
+            update("new", json!({"doc": {}, "upsert": {"stock": "none"}})),
+            json!([[400], null]),
+        ),
+        (
+            update("new", json!({"doc": {"stock": "none"}, "upsert": {}})),
+            json!([[201], null]),
+        ),
+        (
+            update(
+                "old",
+                json!({"doc": {"price": 1, "stock": "none"}, "upsert": {}}),
+            ),
+            json!([[400], null]),
+        ),
         (
             update("old", json!({"doc": {"stock": 2}, "upsert": {"price": 5}})),
             json!([[200], null]),
@@ -42,6 +86,33 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             json!([[201], null]),
         ),
         (patch_or_insert("new"), json!([[201], "float"])),
+        (
+            versioned_index("deleted", 8) + &patch_or_insert("deleted"),
+            json!([[409, 201], "float"]),
+        ),
+        (
+            versioned_index("deleted", 10) + &patch_or_insert("deleted"),
+            json!([[201, 200], "long"]),
+        ),
+        (
+            delete.to_owned()
+                + &update("old", json!({"doc": {}, "upsert": {}}))
+                + &script("if (ctx._version == 3) $.price = 1"),
+            json!([[200, 201, 200], "long"]),
+        ),
+        (
+            update(
+                "new",
+                json!({"script": "ctx._source.price = ctx._source.size.width", "scripted_upsert": true, "upsert": {"size.width": 1}}),
+            ),
+            json!([[201], "long"]),
+        ),
+        (
+            update("old", json!({"doc": {"size": [{}, {}]}}))
+                + &update("old", json!({"doc": {"size.width": 1}}))
+                + &script("$.price = $.size[1].width"),
+            json!([[200, 200, 200], "long"]),
+        ),
         (patch_or_insert("old"), json!([[200], "long"])),
         (
             delete.to_owned() + &patch_or_insert("old"),
@@ -84,12 +155,18 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
     ];
     for (index, (body, expected)) in cases.into_iter().enumerate() {
         let name = format!("shop-{index}");
-        let settings = json!({"settings": {"number_of_shards": 1}});
+        let mappings = json!({"properties": {"size.width": {"type": "long"}}});
+        let settings = json!({"settings": {"number_of_shards": 1}, "mappings": mappings});
         client
             .send_request(Method::PUT, &format!("/{name}"), settings)
             .await?;
         client
             .post_json(&format!("/{name}/_doc/old"), json!({"stock": 10}))
+            .await?;
+        let deletion =
+            json!({"delete": {"_id": "deleted", "version": 9, "version_type": "external"}});
+        client
+            .post_json(&format!("/{name}/_bulk"), deletion)
             .await?;
         let response = client.post_json(&format!("/{name}/_bulk"), &body).await?;
         let items = response["items"].as_array().unwrap().iter();
@@ -234,72 +311,109 @@ async fn template_with_a_number_beyond_f64_can_be_listed() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: an update that an earlier item makes conflict maps its fields"
-)]
-async fn known_issue_conflict_within_a_bulk_maps_fields() {
-    let (_directory, options) = create_options(1, &[]).unwrap();
-    let cluster = Cluster::start(options).await.unwrap();
+async fn unwritten_values_of_a_bulk_of_large_rows_map_no_field() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0];
-    client.send_request(Method::PUT, "/shop", "").await.unwrap();
-    let lines = [
-        json!({"index": {"_id": 1}}),
-        json!({}),
-        json!({"update": {"_id": 1, "if_seq_no": 99, "if_primary_term": 1}}),
-        json!({"doc": {"price": 5}}),
-    ];
-    let response = client
-        .post_json(
-            "/shop/_bulk",
-            lines.map(|line| format!("{line}\n")).concat(),
-        )
-        .await
-        .unwrap();
-    assert_eq!(response["items"][1]["update"]["status"], 409);
-    let field_type = get_field_type(client, "shop", "price").await.unwrap();
-    assert!(
-        field_type.is_null(),
-        "known issue: an update that an earlier item makes conflict maps its fields"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a script cannot add a field within an array")]
-async fn known_issue_script_cannot_add_a_field_within_an_array() {
-    let (_directory, options) = create_options(1, &[]).unwrap();
-    let cluster = Cluster::start(options).await.unwrap();
-    let client = &cluster.get_clients()[0];
-    client.send_request(Method::PUT, "/shop", "").await.unwrap();
-    let source = json!({"offers": [{"price": 1}]});
-    client.post_json("/shop/_doc/1", source).await.unwrap();
-    let body = json!({"script": "ctx._source.offers[0].seller = 'bob'"});
-    let result = client.post_json("/shop/_update/1", body).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a script cannot add a field within an array"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an unused upsert conflicts with the field of a later item")]
-async fn known_issue_unused_upsert_conflicts_with_a_later_item() {
-    let (_directory, options) = create_options(1, &[]).unwrap();
-    let cluster = Cluster::start(options).await.unwrap();
-    let client = &cluster.get_clients()[0];
-    client.send_request(Method::PUT, "/shop", "").await.unwrap();
-    client.post_json("/shop/_doc/1", json!({})).await.unwrap();
-    let lines = [
-        json!({"update": {"_id": 1}}),
-        json!({"doc": {"stock": 1}, "upsert": {"size": {"width": 1}}}),
-        json!({"index": {"_id": 2}}),
-        json!({"size": 1}),
-    ];
-    let body = lines.map(|line| format!("{line}\n")).concat();
-    let response = client.post_json("/shop/_bulk", body).await.unwrap();
+    let body = json!({"mappings": {"properties": {"blob": {"enabled": false}, "stock": {"type": "long"}}}});
+    client.send_request(Method::PUT, "/shop", body).await?;
+    let source = json!({"blob": "x".repeat(6 << 20), "stock": 1}).to_string();
+    let script = "if (ctx._source.stock == 0) ctx._source.price = 0; else ctx._source.stock++";
+    let mut bulk = String::new();
+    for key in 0..20 {
+        client
+            .post_json(&format!("/shop/_doc/{key}"), &source)
+            .await?;
+        let update = json!({"script": script, "upsert": {"price": 0}});
+        bulk += &format!("{}\n{update}\n", json!({"update": {"_id": key}}));
+    }
     assert_eq!(
-        response["items"][0]["update"]["status"], 200,
-        "known issue: an unused upsert conflicts with the field of a later item"
+        client.post_json("/shop/_bulk", bulk).await?["errors"],
+        false
     );
+    assert_eq!(get_field_type(client, "shop", "price").await?, Value::Null);
+    Ok(())
+}
+
+#[tokio::test]
+async fn size_limit_of_the_mapping_fails_only_the_items_that_exceed_it() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let mapping = json!({"type": "keyword", "null_value": "x".repeat(30_000)});
+    let body = json!({"mappings": {"dynamic_templates": [{"large": {"match": "large*", "mapping": mapping}}]}});
+    client.send_request(Method::PUT, "/shop", body).await?;
+    let create_source =
+        |prefix| Value::from_iter((0..40).map(|index| (format!("large_{prefix}{index}"), 1)));
+    let sources = [create_source("a"), create_source("b"), json!({"price": 1})];
+    let bulk = sources
+        .map(|source| format!("{{\"index\":{{}}}}\n{source}\n"))
+        .concat();
+    let items = &client.post_json("/shop/_bulk", bulk).await?["items"];
+    assert_eq!(
+        [0, 1, 2].map(|index| items[index]["index"]["status"].clone()),
+        [201, 400, 201]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn stored_numbers_and_dates_of_several_forms_get_a_type_that_takes_them_all() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let dates = json!(["2026-01-02T00:00:00.000Z", "2026-01-03T00:00:00.000Z"]);
+    let cases = [
+        (json!(["5", "19.5"]), json!([5.0, 19.5])),
+        (json!([19.5, "5"]), json!([5.0, 19.5])),
+        (json!(["2026-01-02", "2026/01/03"]), dates.clone()),
+        (json!(["2026/01/02", "2026-01-03"]), dates),
+    ];
+    let mappings = json!({"dynamic": true, "numeric_detection": true});
+    for (index, (values, expected)) in cases.into_iter().enumerate() {
+        let name = format!("shop-{index}");
+        store_row_before_mapping(client, &name, &json!({"values": values}), &mappings).await?;
+        client
+            .post_json(&format!("/{name}/_update_by_query"), "")
+            .await?;
+        let response = client
+            .get_json(&format!("/{name}/_search?docvalue_fields=values"))
+            .await?;
+        assert_eq!(response["hits"]["hits"][0]["fields"]["values"], expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let body = json!({"mappings": {"properties": {"raw": {"enabled": false}}}});
+    client.send_request(Method::PUT, "/shop", body).await?;
+    let source =
+        json!({"offers": [{"price": 1}], "tags": ["red"], "stock": 2, "raw": {"count": 7}});
+    for (script, path) in [
+        ("$.offers[0].a = 7", "offers.a"),
+        ("$.offers.add(['b': 7])", "offers.b"),
+        ("$.offers[0] = ['c': 7]", "offers.c"),
+        ("$.offers[$.offers.length - 1].put('d', 7)", "offers.d"),
+        ("$.e = $.tags.size() + 6", "e"),
+        ("$.f = 7 / ($.stock - 1)", "f"),
+        ("$.g = $.raw.count", "g"),
+        ("$[$.tags[0]] = 7", "red"),
+    ] {
+        client.post_json("/shop/_doc/1", &source).await?;
+        let body = json!({"script": script.replace('$', "ctx._source")});
+        client.post_json("/shop/_update/1", body).await?;
+        let body = json!({"query": {"term": {path: 7}}});
+        assert_eq!(
+            client.post_json("/shop/_count", body).await?["count"],
+            1,
+            "{script}"
+        );
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -1,0 +1,11 @@
+# A bulk with an unmapped field saw half of another batch
+
+**Found by** the history tester. Of two updates of rows that one concurrent bulk created, one got 200 and the other a final 404.
+
+**Cause.** The fix of ANSWER-2 answered a refusal from the gateway's earlier read, and the other items at the commit.
+
+**Fix.** Such an item is logged as an empty patch with its condition, so apply decides the 404 or 409. If it would have applied, it gets 429.
+
+**Test.** `bulk_item_whose_row_appears_before_the_commit_is_not_answered_from_the_read`.
+
+**Cost.** The refused item is logged, like any other.
