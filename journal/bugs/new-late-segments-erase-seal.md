@@ -8,4 +8,4 @@
 
 **Tests.** `segments_that_are_put_back_after_the_seal_are_kept_and_reported` had restored the seals itself. It now deletes the segments and requires the seal, and failed before the fix. Two further cases restart without a requested flush.
 
-**Cost and remainder.** A takeover between the return of the segments and that flush still reads them in place of the seal.
+**Remainder.** A takeover between the return of the segments and that flush read them in place of the seal, until a [later fix](new-late-segment-before-flush.md).

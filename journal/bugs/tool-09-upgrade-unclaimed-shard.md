@@ -15,3 +15,14 @@ It never had a row, so deleting it and creating it again loses nothing.
 **Cost.** One LIST while the state has version 1.
 
 **Undone.** This fix [opened a lost shard empty](new-upgrade-opens-lost-shard.md), so the bug is open again, and its test is now `known_issue_index_whose_creation_was_interrupted_before_the_upgrade_is_red`.
+
+**No fix is possible.** A second attempt ran release 0.1.0 twice, with two nodes and an index of two shards, and killed it 3 s later.
+
+| Run | Objects below `indexes/0/` |
+|---|---|
+| The PUTs of shard 0's owner fail | `1/manifest` |
+| A write to shard 0 is acknowledged | `1/manifest`, `0/manifest`, one segment of shard 0 |
+
+Once the second run loses the directory of shard 0, both have the same objects. `1/manifest` has the same bytes. `cluster/state` has revision 5 and epochs of 1 in both, and differs only in ids, addresses, times and the renewal count. The caches are empty.
+The sibling's empty log proves nothing, because a write that touches one shard leaves no trace in another. Any rule therefore opens both stores or neither, and opening the second loses an acknowledged row silently.
+The first index has no rows, so creating it again loses nothing.

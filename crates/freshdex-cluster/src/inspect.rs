@@ -136,8 +136,14 @@ impl IndexInspector {
         let directory = key.to_wal_directory();
         let mut end_epoch = manifest.epoch + 1;
         loop {
-            let content =
-                read_log(&self.store, &directory, manifest.replay_point, end_epoch).await?;
+            let content = read_log(
+                &self.store,
+                &directory,
+                manifest.replay_point,
+                end_epoch,
+                &manifest.epoch_ends,
+            )
+            .await?;
             if !content.has_later_epoch {
                 requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
                 check_repair_marker(&content)?;

@@ -66,6 +66,13 @@ pub struct History {
 }
 
 impl History {
+    /// Makes the outcome of the last `write_count` writes unknown, for a test that removes their segments.
+    pub fn remove_last_responses(&mut self, write_count: usize) {
+        for write in self.writes.iter_mut().rev().take(write_count) {
+            write.response = None;
+        }
+    }
+
     pub(crate) fn record_event(&mut self) -> EventTime {
         self.event_count += 1;
         EventTime {

@@ -85,6 +85,8 @@ pub enum StoreFault {
     Fail,
     /// A 404 `NoSuchKey`, without effect, whether or not the object exists.
     NotFound,
+    /// A LIST succeeds without any object. Other requests are unaffected.
+    EmptyListing,
     /// A 409 for a PUT, without effect.
     Conflict,
     /// The request takes effect, and its sender receives an error.
@@ -329,6 +331,10 @@ impl Client {
         tracing::debug!(?method, path, size_bytes, ?fault);
         match fault {
             Some(StoreFault::Discard) => std::future::pending().await,
+            Some(StoreFault::EmptyListing) if method == Method::List => {
+                sleep(latency).await;
+                return apply_request(&mut Bucket::default(), path);
+            }
             Some(StoreFault::NotFound) => {
                 sleep(latency).await;
                 let source = "404".into();
@@ -359,7 +365,7 @@ impl Client {
             Some(StoreFault::DelayReply(delay)) => reply_delay += delay,
             Some(StoreFault::Hold) => apply_time = rule_end_time.unwrap_or(apply_time) + latency,
             Some(StoreFault::PauseSender(duration)) => process.pause_process(duration),
-            Some(StoreFault::LoseReply) | None => {}
+            Some(StoreFault::LoseReply | StoreFault::EmptyListing) | None => {}
         }
         let (sender, receiver) = oneshot::channel();
         tokio::spawn(async move {

@@ -4,6 +4,8 @@
 //! object proves that the epoch went on:
 //! 1. Each segment and seal records how far its epoch was durable when it was written.
 //! 2. An epoch is written only after all earlier ones are sealed.
+//!
+//! An end that a takeover has recorded stands for its seal, whichever objects the store now has from there on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +14,7 @@ use bytes::Bytes;
 use freshdex_core::{Error, Result};
 use futures::{StreamExt, stream};
 
-use crate::repair::find_repair_marker;
+use crate::repair::{EpochEnds, find_repair_marker, list_seal_positions};
 use crate::segment::{Epoch, LogPosition, Segment, decode_segment, is_seal_size};
 use crate::store::Store;
 
@@ -23,6 +25,8 @@ pub struct LogContent {
     pub epochs: Vec<EpochContent>,
     /// The log has objects of an epoch after those that were read.
     pub has_later_epoch: bool,
+    /// A segment has replaced the seal at a recorded end.
+    pub has_replaced_seal: bool,
     /// The path of the repair marker, which forbids sealing the log.
     pub repair_marker: Option<String>,
 }
@@ -48,6 +52,12 @@ impl EpochContent {
 }
 
 impl LogContent {
+    /// Returns the first gap, or else the last seal.
+    pub fn find_end(&self) -> Option<LogPosition> {
+        let open_epoch = self.epochs.iter().find(|epoch| !epoch.is_sealed);
+        open_epoch.or(self.epochs.last()).map(|epoch| epoch.end)
+    }
+
     pub fn list_records(&self) -> impl Iterator<Item = &(LogPosition, Bytes)> {
         self.epochs.iter().flat_map(|epoch| &epoch.records)
     }
@@ -59,9 +69,16 @@ pub async fn read_log(
     directory: &str,
     start: LogPosition,
     end_epoch: Epoch,
+    recorded_ends: &EpochEnds,
 ) -> Result<LogContent> {
     let objects = list_log_objects(store, directory, start).await;
     let mut sizes = parse_segments(&objects, start);
+    let has_replaced_seal = list_seal_positions(recorded_ends).any(|position| {
+        sizes
+            .get(&position)
+            .is_some_and(|size| !is_seal_size(*size))
+    });
+    remove_late_objects(&mut sizes, recorded_ends);
     let later_sizes = sizes.split_off(&LogPosition::start_of_epoch(end_epoch));
     let is_seal = |position| sizes.get(&position).is_some_and(|size| is_seal_size(*size));
     // A claimant writes several seals in a row, of which only the first matters.
@@ -74,11 +91,20 @@ pub async fn read_log(
     for epoch in start.epoch..end_epoch {
         let positions =
             start.max(LogPosition::start_of_epoch(epoch))..LogPosition::start_of_epoch(epoch + 1);
+        if let Some(&sequence) = recorded_ends.get(&epoch) {
+            let seal = Segment {
+                durable_end: sequence,
+                is_seal: true,
+                records: Vec::new(),
+            };
+            segments.insert(LogPosition { epoch, sequence }, seal);
+        }
         epochs.push(assemble_epoch(store, directory, positions, &mut segments).await?);
     }
     Ok(LogContent {
         epochs,
         has_later_epoch: !later_sizes.is_empty(),
+        has_replaced_seal,
         repair_marker: find_repair_marker(&objects),
     })
 }
@@ -132,15 +158,19 @@ async fn assemble_epoch(
     Ok(content)
 }
 
-/// Returns the records of the last `segment_count` segments from `start` on, whether or not those are durable.
+/// Returns the records of the last `segment_count` segments among `objects` from `start` on, whether or not those are durable.
 pub async fn read_last_records(
     store: &Store,
     directory: &str,
+    objects: &[(String, u64)],
     start: LogPosition,
+    recorded_ends: &EpochEnds,
     segment_count: usize,
 ) -> Result<Vec<(LogPosition, Bytes)>> {
-    let sizes = list_segments(store, directory, start).await.into_iter();
+    let mut sizes = parse_segments(objects, start);
+    remove_late_objects(&mut sizes, recorded_ends);
     let last_sizes = sizes
+        .into_iter()
         .filter(|(_, size)| !is_seal_size(*size))
         .rev()
         .take(segment_count)
@@ -152,16 +182,20 @@ pub async fn read_last_records(
     Ok(records)
 }
 
-/// Returns the size of each object from `start` on.
-pub(crate) async fn list_segments(
-    store: &Store,
-    directory: &str,
-    start: LogPosition,
-) -> BTreeMap<LogPosition, u64> {
-    parse_segments(&list_log_objects(store, directory, start).await, start)
+/// Removes the objects from each recorded end on, except the seal itself.
+pub(crate) fn remove_late_objects(
+    sizes: &mut BTreeMap<LogPosition, u64>,
+    recorded_ends: &EpochEnds,
+) {
+    sizes.retain(|position, size_bytes| {
+        recorded_ends.get(&position.epoch).is_none_or(|&end| {
+            position.sequence < end || (position.sequence == end && is_seal_size(*size_bytes))
+        })
+    });
 }
 
-pub(crate) async fn list_log_objects(
+/// Returns the path and size of at least each object from `start` on.
+pub async fn list_log_objects(
     store: &Store,
     directory: &str,
     start: LogPosition,

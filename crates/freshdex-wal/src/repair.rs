@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshdex_core::{Error, Result};
 
 use crate::fencing::create_seal;
-use crate::reader::{list_log_objects, list_segments, parse_segments};
+use crate::reader::{list_log_objects, parse_segments, remove_late_objects};
 use crate::segment::{Epoch, LogPosition, decode_segment, is_seal_size};
 use crate::store::Store;
 
@@ -19,6 +19,10 @@ const MARKER_CONTENT: &str =
 
 /// The sequence of the seal at which a replay has ended each epoch.
 pub type EpochEnds = BTreeMap<Epoch, u64>;
+
+pub fn list_seal_positions(ends: &EpochEnds) -> impl Iterator<Item = LogPosition> {
+    (ends.iter()).map(|(&epoch, &sequence)| LogPosition { epoch, sequence })
+}
 
 pub fn is_repair_marker(path: &str) -> bool {
     path.ends_with(MARKER_SUFFIX)
@@ -57,11 +61,19 @@ pub async fn create_repair_marker(
 }
 
 /// Counts the absent segments from `start` on that the last object of their epoch proves to have existed.
-pub async fn count_lost_segments(store: &Store, directory: &str, start: LogPosition) -> u64 {
-    let positions = list_segments(store, directory, start).await.into_keys();
+///
+/// A listing is no snapshot, so only the second of `listings` has everything that was written before the first.
+pub async fn count_lost_segments(
+    store: &Store,
+    directory: &str,
+    listings: [&[(String, u64)]; 2],
+    start: LogPosition,
+    recorded_ends: &EpochEnds,
+) -> u64 {
+    let [mut first_sizes, sizes] = listings.map(|objects| parse_segments(objects, start));
+    remove_late_objects(&mut first_sizes, recorded_ends);
+    let positions = first_sizes.into_keys();
     let last_positions = BTreeMap::from_iter(positions.map(|position| (position.epoch, position)));
-    // A listing is no snapshot, so only a later one has everything that was written before these objects.
-    let sizes = list_segments(store, directory, start).await;
     let mut lost_count = 0;
     for (epoch, last) in last_positions {
         let first = start.max(LogPosition::start_of_epoch(epoch));
@@ -143,10 +155,9 @@ pub async fn restore_seals(
     recorded_ends: &EpochEnds,
 ) {
     let sizes = parse_segments(objects, LogPosition::START);
-    for (&epoch, &sequence) in recorded_ends {
-        let position = LogPosition { epoch, sequence };
+    for position in Vec::from_iter(list_seal_positions(recorded_ends)) {
         if !sizes.contains_key(&position) {
-            create_seal(store, directory, position, sequence).await;
+            create_seal(store, directory, position, position.sequence).await;
         }
     }
 }

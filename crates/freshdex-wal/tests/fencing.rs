@@ -7,8 +7,8 @@ use std::time::Duration;
 use freshdex_runtime::{Runtime, SimulatedEnvironment};
 use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use freshdex_wal::{
-    LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter, list_obsolete_segments,
-    read_log,
+    EpochEnds, LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter,
+    list_obsolete_segments, read_log,
 };
 use object_store::memory::InMemory;
 
@@ -37,9 +37,15 @@ fn close_segments(writer: &mut WalWriter, records: &[&str]) -> Vec<SegmentUpload
 }
 
 async fn replay_log(store: &Store, new_epoch: u64) -> Vec<bytes::Bytes> {
-    let mut log = read_log(store, "wal", LogPosition::START, new_epoch)
-        .await
-        .unwrap();
+    let mut log = read_log(
+        store,
+        "wal",
+        LogPosition::START,
+        new_epoch,
+        &EpochEnds::new(),
+    )
+    .await
+    .unwrap();
     log.seal_epochs(store, "wal").await.unwrap();
     log.list_records()
         .map(|(_, record)| record.clone())
@@ -159,7 +165,7 @@ async fn replay_reports_corrupt_segment() {
     let mut content = store.get_object(&path, 0).await.unwrap().value.to_vec();
     *content.last_mut().unwrap() ^= 1;
     store.put_object(&path, content.into()).await;
-    let error = read_log(&store, "wal", LogPosition::START, 2)
+    let error = read_log(&store, "wal", LogPosition::START, 2, &EpochEnds::new())
         .await
         .err()
         .unwrap();
@@ -188,7 +194,14 @@ async fn is_loss_reported(store: &Store, epoch: u64, sequence: u64, end_epoch: u
     let path = LogPosition { epoch, sequence }.to_path("wal");
     let content = store.get_object(&path, 0).await.unwrap().value;
     store.delete_objects(std::slice::from_ref(&path)).await;
-    let result = read_log(store, "wal", LogPosition::START, end_epoch).await;
+    let result = read_log(
+        store,
+        "wal",
+        LogPosition::START,
+        end_epoch,
+        &EpochEnds::new(),
+    )
+    .await;
     store.put_object(&path, content).await;
     result.is_err_and(|error| error.message.contains(&format!("{path} is missing")))
 }
@@ -267,7 +280,7 @@ async fn version_1_seal_proves_only_the_segments_before_its_window() {
                 .put_object(&path, format.finish_object(parts.concat()))
                 .await;
         }
-        let log = read_log(&store, "wal", LogPosition::START, 2).await;
+        let log = read_log(&store, "wal", LogPosition::START, 2, &EpochEnds::new()).await;
         assert_eq!(log.is_err(), is_loss, "{last_sequence}");
     }
 }

@@ -94,6 +94,7 @@ pub(crate) struct ShardParticipant {
     early_votes: EarlyVotes,
     log_bounds: LogBounds,
     voted_through: Timestamp,
+    voted_position: Option<LogPosition>,
     highest_prepare_timestamp: Timestamp,
     /// `None` until every replayed prepare is decided.
     watermark: Option<Timestamp>,
@@ -129,6 +130,7 @@ impl ShardParticipant {
             early_votes: EarlyVotes::default(),
             log_bounds: replayed.bounds,
             voted_through: highest_prepare_timestamp,
+            voted_position: None,
             highest_prepare_timestamp,
             watermark: None,
             watermark_time: Time::ZERO,
@@ -220,6 +222,11 @@ impl ShardParticipant {
 
     pub(crate) fn get_highest_prepare_timestamp(&self) -> Timestamp {
         self.highest_prepare_timestamp
+    }
+
+    /// Returns the position of the last prepare that has become durable since the previous call.
+    pub(crate) fn take_voted_position(&mut self) -> Option<LogPosition> {
+        self.voted_position.take()
     }
 
     pub(crate) fn get_oldest_upload_time(&self) -> Option<Time> {
@@ -326,6 +333,7 @@ impl ShardParticipant {
             && prepare.position < durable_end
         {
             self.voted_through = prepare_timestamp;
+            self.voted_position = Some(prepare.position);
             match prepare.tally.participants.len() {
                 1 => prepare.is_outcome_durable = true,
                 _ => votes.add_vote(

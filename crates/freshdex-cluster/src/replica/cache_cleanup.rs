@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshdex_runtime::{Pool, Time};
 
+use super::storage::position_marker;
 use super::{ReplicaHost, memory_quarantine, quarantine};
 use crate::catalog::ShardKey;
 use crate::rpc::Context;
@@ -82,6 +83,7 @@ fn remove_unused_directories(host: &ReplicaHost, retained_keys: &BTreeSet<ShardK
         // A quarantine lasts as long as its index, wherever the shard is placed.
         unused_names.remove(&quarantine::get_marker_name(key));
         unused_names.remove(&memory_quarantine::get_marker_name(key.index_id));
+        unused_names.remove(&position_marker::get_marker_name(key));
         let name = key.to_cache_name();
         if unused_names.remove(&name) && !retained_keys.contains(&key) && !is_placed_here(key) {
             host.cache.remove_directory(&name);

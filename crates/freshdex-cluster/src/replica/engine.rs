@@ -7,6 +7,7 @@ use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
 use freshdex_shard::{MaintenanceStep, Priority, ShardStatistics, ShardWriter};
+use freshdex_wal::LogPosition;
 
 use super::reclamation::Reclamation;
 use super::retention::SnapshotRetention;
@@ -42,6 +43,8 @@ pub(super) struct Engine {
     pub statistics: ShardStatistics,
     /// Everything up to it is applied.
     pub applied: Option<Watermark>,
+    /// Of the index, at the last housekeeping.
+    pub read_timestamp: Timestamp,
     pub events: EventSender,
     /// Lent to the running job.
     writer: Option<Box<ShardWriter>>,
@@ -78,6 +81,7 @@ impl Engine {
             statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
             storage,
             applied: None,
+            read_timestamp: Timestamp::ZERO,
             events,
             writer: Some(writer),
             queue: Vec::new(),
@@ -92,7 +96,21 @@ impl Engine {
     /// Queues a batch unless this replica has it already.
     pub(super) fn enqueue_batch(&mut self, context: &Context, batch: Arc<CommittedBatch>) {
         if self.history.append_batch(context.now, &batch) {
+            self.record_durable_position(context, batch.replay_point);
             self.queue.push(batch);
+        }
+    }
+
+    /// Records in the cache that the prepare at `position` is durable, if it is of the current epoch.
+    pub(super) fn record_durable_position(&self, context: &Context, position: LogPosition) {
+        if let Some(placement) = context.state.find_placement(self.events.key)
+            && let Some(owner) = placement
+                .owner
+                .filter(|_| placement.epoch == position.epoch)
+        {
+            self.storage
+                .position_marker
+                .record_position(owner, position);
         }
     }
 
@@ -166,6 +184,7 @@ impl Engine {
         flush_limit: Option<Timestamp>,
     ) {
         let publication = context.get_publication(self.events.key.index_id);
+        self.read_timestamp = self.read_timestamp.max(publication.read_timestamp);
         let oldest_snapshot = self
             .retention
             .record_read_timestamp(context.now, publication.read_timestamp);

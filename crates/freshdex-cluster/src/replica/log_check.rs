@@ -9,8 +9,8 @@ use std::sync::{Arc, Weak};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_wal::{
-    Epoch, LogContent, LogPosition, Store, create_repair_marker, is_repair_marker, is_seal_size,
-    read_last_records,
+    Epoch, EpochEnds, LogContent, LogPosition, Store, count_lost_segments, create_repair_marker,
+    is_repair_marker, is_seal_size, list_log_objects, list_seal_positions, read_last_records,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -54,6 +54,8 @@ pub(crate) struct LogRequirements {
     has_operations: bool,
     /// The commit timestamps and participants of the last batches. Only logs of version 1 depend on them.
     committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
+    /// A segment of the claimed shard that was durable, according to this node's cache.
+    pub(super) cached_position: Option<LogPosition>,
 }
 
 impl LogRequirements {
@@ -83,7 +85,9 @@ impl LogRequirements {
             1 => VERSION_1_SEGMENT_COUNT,
             _ => 1,
         };
-        let records = read_last_records(store, &directory, manifest.replay_point, segment_count);
+        let (start, ends) = (manifest.replay_point, &manifest.epoch_ends);
+        let objects = list_log_objects(store, &directory, start).await;
+        let records = read_last_records(store, &directory, &objects, start, ends, segment_count);
         let log = decode_log(&records.await?)?;
         let has_operations = (log.prepares.iter())
             .any(|prepare| matches!(prepare.batch.payload, Payload::Operations(_)));
@@ -96,6 +100,7 @@ impl LogRequirements {
         Ok(Self {
             committed_batches: committed_batches.collect(),
             bounds: log.bounds,
+            cached_position: None,
             has_operations,
             flushed_through: Some(manifest.table.get_flushed_timestamp())
                 .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
@@ -110,13 +115,26 @@ impl LogRequirements {
 
     /// Returns whether the stored log lacks a batch that another shard has committed. Garbage collection keeps the
     /// last prepare, so this needs no replay point.
-    async fn is_log_below_bound(&self, store: &Store, key: ShardKey) -> bool {
+    async fn is_log_below_bound(
+        &self,
+        store: &Store,
+        key: ShardKey,
+        objects: &[(String, u64)],
+    ) -> bool {
         let bound = self.bounds.get_bound(key.shard_id);
         if bound == Timestamp::ZERO {
             return false;
         }
         let directory = key.to_wal_directory();
-        let records = read_last_records(store, &directory, LogPosition::START, usize::MAX).await;
+        let records = read_last_records(
+            store,
+            &directory,
+            objects,
+            LogPosition::START,
+            &EpochEnds::new(),
+            usize::MAX,
+        )
+        .await;
         let log = records.and_then(|records| decode_log(&records));
         log.is_ok_and(|log| (log.prepares.iter()).all(|prepare| prepare.prepare_timestamp < bound))
     }
@@ -151,10 +169,17 @@ impl LogRequirements {
         if position.received_through > position.inherited_through && !has_first_segment {
             return Err(create_error(start, "it is the replay point"));
         }
-        let open_epoch = content.epochs.iter().find(|epoch| !epoch.is_sealed);
-        let end = open_epoch
-            .or(content.epochs.last())
-            .map_or(start, |epoch| epoch.end);
+        let end = content.find_end().unwrap_or(start);
+        if self.cached_position >= Some(end) {
+            return Err(create_error(
+                end,
+                "this node's cache shows that it was written",
+            ));
+        }
+        // The batches that the log lacks can no longer be replayed, and the owner reports their segments.
+        if content.has_replaced_seal {
+            return Ok(());
+        }
         let mut logged_through = position.received_through;
         let mut missing_batches = self.list_required_batches(key, position);
         for prepare in decode_log(content.list_records())?.prepares {
@@ -218,9 +243,72 @@ pub(super) async fn create_directory_marker(store: &Store, key: ShardKey, epoch:
     }
 }
 
-/// Returns whether the end of the log, or the whole directory, is proven to be lost without the manifest.
+fn get_probe_prefix(key: ShardKey) -> String {
+    format!("{}/listing-probe", key.to_directory())
+}
+
+/// Lists the shard's directory. Returns `None` unless each endpoint shows an object that was written just before.
 ///
-/// A listing counts only if it shows an object that was written just before it.
+/// A repair marker needs such a listing, because only the operator can undo it.
+async fn list_with_probes(store: &Store, key: ShardKey) -> Option<Vec<(String, u64)>> {
+    let mut probe_paths = Vec::<String>::new();
+    let mut candidates = (0..).map(|number| format!("{}-{number}", get_probe_prefix(key)));
+    for _ in store.split_endpoints() {
+        let path = candidates.find(|path| {
+            (probe_paths.iter()).all(|other| store.find_separate_endpoint(path, other).is_some())
+        })?;
+        store.put_object(&path, "probe".into()).await;
+        probe_paths.push(path);
+    }
+    let objects = store.list_objects(&key.to_directory()).await;
+    let has_probes = probe_paths.iter().all(|path| is_listed(&objects, path));
+    has_probes.then_some(objects)
+}
+
+fn is_listed(objects: &[(String, u64)], path: &str) -> bool {
+    objects.iter().any(|(other, _)| other == path)
+}
+
+/// Returns whether both a GET and a listing lack the object at `position`.
+pub(super) async fn is_segment_lost(store: &Store, key: ShardKey, position: LogPosition) -> bool {
+    let path = position.to_path(&key.to_wal_directory());
+    store.get_object(&path, 0).await.is_none()
+        && (list_with_probes(store, key).await).is_some_and(|objects| !is_listed(&objects, &path))
+}
+
+/// Returns whether a log that cannot be read from `start` on has lost several segments or its end.
+pub(super) async fn is_log_partly_lost(
+    store: &Store,
+    key: ShardKey,
+    start: LogPosition,
+    epoch_ends: &EpochEnds,
+    requirements: &LogRequirements,
+) -> bool {
+    let directory = key.to_wal_directory();
+    let last_position = (list_seal_positions(epoch_ends).last()).max(requirements.cached_position);
+    let first_objects = list_log_objects(store, &directory, start).await;
+    let Some(objects) = list_with_probes(store, key).await else {
+        return false;
+    };
+    is_log_before(&objects, last_position)
+        || count_lost_segments(
+            store,
+            &directory,
+            [&first_objects, &objects],
+            start,
+            epoch_ends,
+        )
+        .await
+            > 1
+}
+
+/// Returns whether `position` is set and follows all segments and seals among `objects`.
+fn is_log_before(objects: &[(String, u64)], position: Option<LogPosition>) -> bool {
+    let positions = (objects.iter()).filter_map(|(path, _)| LogPosition::parse_path(path));
+    positions.max() < position
+}
+
+/// Returns whether the end of the log, or the whole directory, is proven to be lost without the manifest.
 pub(super) async fn is_log_lost(
     store: &Store,
     index: &IndexState,
@@ -228,7 +316,7 @@ pub(super) async fn is_log_lost(
     requirements: &LogRequirements,
 ) -> bool {
     let directory = key.to_directory();
-    let probe_path = format!("{directory}/listing-probe");
+    let probe_prefix = get_probe_prefix(key);
     let files_prefix = format!("{directory}/files/");
     let shows_loss = |objects: &[(String, u64)]| {
         let is_segment = |(path, size_bytes): &(String, u64)| {
@@ -236,23 +324,23 @@ pub(super) async fn is_log_lost(
                 && LogPosition::parse_path(path).is_some()
                 && !is_seal_size(*size_bytes)
         };
-        let is_empty =
-            (objects.iter()).all(|(path, _)| is_repair_marker(path) || *path == probe_path);
-        // A flush keeps the segment at its replay point.
+        let is_empty = (objects.iter())
+            .all(|(path, _)| is_repair_marker(path) || path.starts_with(&probe_prefix));
+        // A shard logs a batch before it uploads its first file, and keeps the segment at its replay point.
         let has_flushed = objects
             .iter()
             .any(|(path, _)| path.starts_with(&files_prefix));
         (is_empty && index.shards[key.shard_id as usize].has_manifest)
             || (has_flushed && !objects.iter().any(is_segment))
     };
-    let mut objects = store.list_objects(&directory).await;
-    if !shows_loss(&objects) && !requirements.is_log_below_bound(store, key).await {
+    let objects = store.list_objects(&directory).await;
+    if !shows_loss(&objects) && !requirements.is_log_below_bound(store, key, &objects).await {
         return false;
     }
-    store.put_object(&probe_path, "probe".into()).await;
-    objects = store.list_objects(&directory).await;
-    objects.iter().any(|(path, _)| *path == probe_path)
-        && (shows_loss(&objects) || requirements.is_log_below_bound(store, key).await)
+    let Some(objects) = list_with_probes(store, key).await else {
+        return false;
+    };
+    shows_loss(&objects) || requirements.is_log_below_bound(store, key, &objects).await
 }
 
 /// Lets a node's concurrent takeovers in one index share a read, whose cost grows with the shard count.

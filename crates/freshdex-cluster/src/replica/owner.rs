@@ -104,6 +104,9 @@ impl Owner {
         released
             .into_iter()
             .for_each(|batch| engine.enqueue_batch(context, batch));
+        if let Some(position) = self.participant.take_voted_position() {
+            engine.record_durable_position(context, position);
+        }
         engine.enqueue_watermark(self.participant.get_watermark());
         if let Some(watermark) = self.participant.get_watermark() {
             self.stream

@@ -6,15 +6,16 @@ use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
-use freshdex_wal::{Epoch, LogPosition, Versioned, count_lost_segments, read_log};
+use freshdex_wal::{Epoch, LogPosition, Versioned, read_log};
 use futures::FutureExt;
 
 use super::engine::Engine;
 use super::log_check::{
     LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker, is_log_lost,
-    start_repair,
+    is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
+use super::storage::position_marker::PositionMarker;
 use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::IndexState;
@@ -36,8 +37,8 @@ pub(crate) struct Takeover {
 pub(super) struct OpenReplica {
     manifest: Arc<Manifest>,
     position: ReplicaPosition,
-    /// It has been an owner or followed one, so it does not depend on the store alone.
-    has_been_active: bool,
+    /// It has kept up with the acknowledged batches, so it does not depend on the store for them.
+    is_in_sync: bool,
 }
 
 impl OpenReplica {
@@ -49,7 +50,8 @@ impl OpenReplica {
                 replay_point: engine.history.get_replay_point(),
                 inherited_through: engine.storage.get_manifest().get_inherited_timestamp(),
             },
-            has_been_active: engine.applied.is_some(),
+            is_in_sync: (engine.applied)
+                .is_some_and(|applied| applied.timestamp >= engine.read_timestamp),
         }
     }
 }
@@ -95,10 +97,8 @@ pub(super) async fn take_over_shard(
     let initial = host.wait_for_initial_manifest(key).await?;
     let store = &host.control_store.with_class(RequestClass::Recovery);
     let index = host.find_index(key)?;
-    let is_failover = replica
-        .as_ref()
-        .is_some_and(|replica| replica.has_been_active);
-    let requirements = match is_failover || epoch == 1 || index.shards.len() == 1 {
+    let is_failover = replica.as_ref().is_some_and(|replica| replica.is_in_sync);
+    let mut requirements = match is_failover || epoch == 1 || index.shards.len() == 1 {
         true => LogRequirements::default(),
         false => host.requirement_reads.read_index(store, &index).await,
     };
@@ -108,9 +108,17 @@ pub(super) async fn take_over_shard(
         .unwrap_or_default();
     let mut object = ManifestObject::new(store, &index, key);
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
+    // The claim replaces the owner, so this proof counts once. The operator can then accept the loss.
+    if !is_failover
+        && let Some((owner, position)) = PositionMarker::open(host, key).await.find_position()
+        && let Ok(stored) = object.read_manifest().await
+        && (stored.owner, stored.epoch) == (Some(owner), position.epoch)
+    {
+        requirements.cached_position = Some(position);
+    }
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
     let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed, &initial);
-    let mut manifest = match claim.await {
+    let manifest = match claim.await {
         Ok(Some(manifest)) => manifest,
         Ok(None) => return Ok(None),
         Err(loss) if is_log_lost(store, &index, key, &requirements).await => {
@@ -131,9 +139,10 @@ pub(super) async fn take_over_shard(
     }
 
     let directory = key.to_wal_directory();
+    let epoch_ends = &manifest.value.epoch_ends;
     let mut needs_repair_marker = false;
     let replay_log = async {
-        let read = read_log(store, &directory, position.replay_point, epoch);
+        let read = read_log(store, &directory, position.replay_point, epoch, epoch_ends);
         let open = async {
             match is_open {
                 true => Ok(None),
@@ -145,15 +154,27 @@ pub(super) async fn take_over_shard(
         let verify = async {
             let content = read.await;
             if content.is_err() {
-                needs_repair_marker =
-                    count_lost_segments(store, &directory, position.replay_point).await > 1;
+                needs_repair_marker = is_log_partly_lost(
+                    store,
+                    key,
+                    position.replay_point,
+                    epoch_ends,
+                    &requirements,
+                )
+                .await;
             }
             let content = content?;
             if !content.has_later_epoch {
-                let result = requirements.verify_log(key, position, &content);
-                result.inspect_err(|error| {
+                if let Err(error) = requirements.verify_log(key, position, &content) {
                     needs_repair_marker = error.kind == ErrorKind::Unavailable
-                })?;
+                        && is_segment_lost(
+                            store,
+                            key,
+                            content.find_end().unwrap_or(position.replay_point),
+                        )
+                        .await;
+                    return Err(error);
+                }
                 check_repair_marker(&content)?;
             }
             Ok::<_, Error>(content)
@@ -165,27 +186,31 @@ pub(super) async fn take_over_shard(
             return Ok(None);
         }
         content.seal_epochs(store, &directory).await?;
-        manifest.value.record_epoch_ends(&content);
-        Ok(Some((decode_log(content.list_records())?, storage)))
+        Ok(Some((
+            decode_log(content.list_records())?,
+            content,
+            storage,
+        )))
     };
     let (replayed, ()): (Result<_>, _) =
         futures::join!(replay_log, create_directory_marker(store, key, epoch));
-    // A later owner may have deleted segments while this process was paused, which would look like the log's end.
-    let stored = object.read_existing_manifest().await?;
-    if !stored.value.has_same_claim(&manifest.value) {
-        return Ok(None);
-    }
-    let replayed = match replayed {
-        Err(loss) if needs_repair_marker => {
-            Err(start_repair(store, key, position.replay_point, epoch, loss).await)
+    // A later owner may have deleted segments while this process was paused, which would look like the log's end or
+    // like a loss. Both results therefore count only if the manifest still has this claim.
+    match replayed {
+        Ok(Some((log, content, storage))) => {
+            let stored = object.store_epoch_ends(&manifest, &content).await?;
+            Ok(stored.map(|manifest| Takeover {
+                manifest,
+                log,
+                storage,
+            }))
         }
-        replayed => replayed,
-    };
-    Ok(replayed?.map(|(log, storage)| Takeover {
-        manifest,
-        log,
-        storage,
-    }))
+        Err(error) if object.has_claim(&manifest.value).await? => Err(match needs_repair_marker {
+            true => start_repair(store, key, position.replay_point, epoch, error).await,
+            false => error,
+        }),
+        _ => Ok(None),
+    }
 }
 
 /// Opens the table on the transfer threads.

@@ -108,7 +108,7 @@ fn claimant_paused_at_any_store_request_loses_no_write() {
     ];
     steps.extend((0..12).map(|count| (Method::Get, ObjectKind::Segment, count)));
     steps.extend((0..8).map(|index| (Method::Put, ObjectKind::Seal, index % 4)));
-    steps.push((Method::Get, ObjectKind::Manifest, u32::MAX));
+    steps.push((Method::Put, ObjectKind::Manifest, u32::MAX));
     // Only about 10% of the schedules that pause at the claim's PUT depend on the recheck.
     steps.extend([(Method::Put, ObjectKind::Manifest, 0); 68]);
     run_directed(steps.len() as u64, ONE_SHARD, async |fixture| {

@@ -1,5 +1,6 @@
 //! A lost, outdated or seemingly absent object never counts as empty state.
 
+mod lost_log_end;
 mod partial_repair;
 
 use std::collections::BTreeMap;

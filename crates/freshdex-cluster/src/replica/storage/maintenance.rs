@@ -283,6 +283,7 @@ impl Maintainer<'_> {
         if kind == JobKind::Flush {
             self.storage.files.upload_files(files, limit).await?;
         } else {
+            self.wait_for_first_freeze().await;
             self.storage
                 .upload_merge_output(self.host, files, limit)
                 .await?;
@@ -294,6 +295,16 @@ impl Maintainer<'_> {
             .await;
         }
         Ok(edit)
+    }
+
+    /// Files without any segment prove the loss of a log, so the child of a split logs a batch before it uploads one.
+    async fn wait_for_first_freeze(&self) {
+        let inherited_timestamp = self.storage.get_manifest().get_inherited_timestamp();
+        self.request_freeze(Timestamp(inherited_timestamp.0 + 1));
+        wait_until(self.host, || {
+            self.storage.signals.lock().frozen_through > inherited_timestamp
+        })
+        .await;
     }
 
     fn request_freeze(&self, timestamp: Timestamp) {

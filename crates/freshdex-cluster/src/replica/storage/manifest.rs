@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Ancestor;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 
-const MAX_EPOCH_END_COUNT: usize = 64;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// Grows with every write, so that no two versions have the same content or ETag.
@@ -32,7 +30,7 @@ pub(crate) struct Manifest {
     /// The shards that this one was split from, oldest first.
     #[serde(default)]
     pub ancestors: Vec<Ancestor>,
-    /// Of the latest epochs. The seals themselves can be overwritten by segments that an operator puts back.
+    /// Stored before the next epoch is written, because segments that an operator puts back can replace the seals.
     #[serde(default, skip_serializing_if = "EpochEnds::is_empty")]
     pub epoch_ends: EpochEnds,
 }
@@ -61,16 +59,6 @@ impl Default for Manifest {
 }
 
 impl Manifest {
-    /// Records where the epochs of `sealed_log` end.
-    pub(crate) fn record_epoch_ends(&mut self, sealed_log: &LogContent) {
-        for end in sealed_log.epochs.iter().map(|epoch| epoch.end) {
-            self.epoch_ends.entry(end.epoch).or_insert(end.sequence);
-        }
-        while self.epoch_ends.len() > MAX_EPOCH_END_COUNT {
-            self.epoch_ends.pop_first();
-        }
-    }
-
     /// Returns whether one process wrote both manifests in one epoch.
     pub(crate) fn has_same_claim(&self, other: &Self) -> bool {
         self.epoch == other.epoch && self.owner == other.owner
@@ -205,6 +193,27 @@ impl ManifestObject {
                 PutOutcome::Conflict(newer) => current = Some(self.require_manifest(newer)?),
             }
         }
+    }
+
+    /// Stores where the epochs of `sealed_log` end. Returns `None` if another process has replaced `claimed`.
+    pub(crate) async fn store_epoch_ends(
+        &self,
+        claimed: &Versioned<Manifest>,
+        sealed_log: &LogContent,
+    ) -> Result<Option<Versioned<Manifest>>> {
+        let mut value = claimed.value.clone();
+        let ends = sealed_log.epochs.iter().map(|epoch| epoch.end);
+        (value.epoch_ends).extend(ends.map(|end| (end.epoch, end.sequence)));
+        if value.epoch_ends == claimed.value.epoch_ends {
+            return Ok(self.has_claim(&value).await?.then(|| claimed.clone()));
+        }
+        value.revision += 1;
+        self.replace_manifest(claimed, &value).await
+    }
+
+    /// Returns whether the stored manifest has the epoch and the owner of `claimed`.
+    pub(crate) async fn has_claim(&self, claimed: &Manifest) -> Result<bool> {
+        Ok((self.read_existing_manifest().await?.value).has_same_claim(claimed))
     }
 
     /// Replaces `committed` by `value`. Returns `None`, and changes nothing, if the store holds another manifest.

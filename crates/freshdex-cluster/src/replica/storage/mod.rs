@@ -12,6 +12,7 @@ pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod mapping;
 pub(crate) mod memory;
+pub(super) mod position_marker;
 mod prefetch;
 pub(super) mod preload;
 pub(super) mod scrubber;
@@ -31,6 +32,7 @@ use tokio::sync::Notify;
 
 use self::files::ShardFiles;
 use self::manifest::{Manifest, ManifestObject};
+use self::position_marker::PositionMarker;
 use self::preload::Preload;
 use super::ReplicaHost;
 use super::quarantine::ApplyMarker;
@@ -48,6 +50,7 @@ pub(crate) struct ReplicaStorage {
     /// Wakes the background tasks, which so check for work as rarely as the replica is polled.
     pub(super) housekeeping: Notify,
     pub(super) apply_marker: Arc<ApplyMarker>,
+    pub(super) position_marker: PositionMarker,
     /// Shared by the node's replicas of the index.
     pub(super) allocation_account: Arc<AllocationAccount>,
     key: ShardKey,
@@ -189,6 +192,7 @@ impl ReplicaStorage {
             manifest: ArcSwap::from_pointee(manifest),
             installation_lock: Mutex::new(()),
             apply_marker: host.check_quarantine(key).await?,
+            position_marker: PositionMarker::open(host, key).await,
             allocation_account,
             readable_through: AtomicU64::new(flushed_timestamp.0),
         };

@@ -1,7 +1,8 @@
 //! Repairs in which a claimant sees only some of the objects that the operator puts back.
 
 use anyhow::{Context, ensure};
-use freshdex_simulation::store::{Method, StoreFault};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Objects, REPAIR_MARKER_SUFFIX, run_with_shards};
@@ -64,25 +65,64 @@ fn listing_that_omits_all_objects_needs_no_confirmation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: segments that return after the seal are not replayed")]
-fn known_issue_segments_that_return_after_the_seal_are_not_replayed() {
-    run_with_shards(1, 1, async |fixture| {
-        let remaining_segments = fixture.list_shard_objects("wal/");
-        fixture.write_batches().await?;
+fn empty_listings_of_an_intact_log_need_no_confirmation() {
+    for shard_count in [1, 3] {
+        run_with_shards(24, shard_count, async |fixture| {
+            let (cluster, seed) = (&fixture.workload.cluster, fixture.seed);
+            fixture.write_and_merge().await?;
+            fixture.write_batches().await?;
+            fixture.stop_nodes().await;
+            // The fault ends after each possible listing of the first attempts.
+            let mut remaining_count = (seed / 4 + 1) * u64::from(shard_count);
+            let (affects_gets, affects_all_listings) = (seed % 2 == 1, seed % 4 >= 2);
+            cluster.store.add_rule(20 * SECOND, move |request| {
+                match (request.method, request.object_kind == ObjectKind::Segment) {
+                    _ if remaining_count == 0 => None,
+                    (Method::Get, true) => affects_gets.then_some(StoreFault::NotFound),
+                    (Method::List, true) => {
+                        remaining_count -= 1;
+                        Some(StoreFault::EmptyListing)
+                    }
+                    _ => affects_all_listings.then_some(StoreFault::EmptyListing),
+                }
+            });
+            fixture.start_nodes();
+            sleep(20 * SECOND).await;
+            cluster.wait_until_green().await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn unwritten_child_of_a_split_opens_when_its_manifest_is_back() {
+    run_with_shards(2, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.write_and_merge().await?;
+        let unsplit_objects = cluster.store.list_objects();
+        let gateway = cluster.choose_gateway().await;
+        let split = (fixture.workload).update_settings(&gateway, &json!({"number_of_shards": 2}));
+        let successor = split.await.context("the gateway was killed")??;
+        let files_prefix = format!("indexes/{}/0/files/", successor.id);
+        while !(cluster.store.list_objects().keys()).any(|path| path.starts_with(&files_prefix)) {
+            sleep(SECOND / 100).await;
+        }
         fixture.stop_nodes().await;
-        let segments = fixture.replace_shard_objects("wal/", remaining_segments);
+        let mut manifests = cluster.store.list_objects();
+        manifests.retain(|path, _| path.ends_with("/manifest"));
+        match fixture.seed {
+            0 => (manifests.keys()).for_each(|path| drop(cluster.store.remove_object(path))),
+            _ => cluster.store.add_rule(25 * SECOND, |request| {
+                (request.object_kind == ObjectKind::Manifest).then_some(StoreFault::NotFound)
+            }),
+        }
         fixture.start_nodes();
-        sleep(25 * SECOND).await;
-        fixture.put_objects(segments);
-        fixture.confirm_repair();
-        sleep(40 * SECOND).await;
-        ensure!(
-            fixture
-                .check_red_reason("was put back after")
-                .await
-                .is_err(),
-            "known issue: segments that return after the seal are not replayed"
-        );
+        sleep(24 * SECOND).await;
+        fixture.check_red_reason("manifest is missing").await?;
+        fixture.put_objects(manifests);
+        cluster.wait_until_green().await?;
+        // The workload's history is checked against the original shard count.
+        fixture.stop_nodes().await;
+        cluster.store.set_objects(unsplit_objects);
         Ok(())
     });
 }
