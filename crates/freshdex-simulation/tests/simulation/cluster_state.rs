@@ -272,6 +272,8 @@ fn replaced_states_are_collected_and_a_lost_catalog_is_written_again() {
             let paths: Vec<_> = objects
                 .keys()
                 .filter(|path| path.starts_with("cluster/"))
+                // Any slow takeover writes one of a fixed set of latency probes, which are never deleted.
+                .filter(|path| path.split('/').nth(2) != Some("probes"))
                 .cloned()
                 .collect();
             let expected = [
