@@ -99,13 +99,17 @@ fn unwritten_child_of_a_split_opens_when_its_manifest_is_back() {
         let cluster = &fixture.workload.cluster;
         fixture.write_and_merge().await?;
         let unsplit_objects = cluster.store.list_objects();
+        // Not even a maintenance step reaches the log of a child.
+        let mut has_claim = false;
+        cluster.store.add_rule(10 * SECOND, move |request| {
+            let is_put = |kind| request.method == Method::Put && request.object_kind == kind;
+            has_claim |= request.is_control && is_put(ObjectKind::Manifest);
+            (has_claim && is_put(ObjectKind::Segment)).then_some(StoreFault::Discard)
+        });
         let gateway = cluster.choose_gateway().await;
         let split = (fixture.workload).update_settings(&gateway, &json!({"number_of_shards": 2}));
-        let successor = split.await.context("the gateway was killed")??;
-        let files_prefix = format!("indexes/{}/0/files/", successor.id);
-        while !(cluster.store.list_objects().keys()).any(|path| path.starts_with(&files_prefix)) {
-            sleep(SECOND / 100).await;
-        }
+        split.await.context("the gateway was killed")??;
+        sleep(2 * SECOND).await;
         fixture.stop_nodes().await;
         let mut manifests = cluster.store.list_objects();
         manifests.retain(|path, _| path.ends_with("/manifest"));
