@@ -27,6 +27,10 @@ const MAX_RELAYED_RESULT_COUNT: usize = 512;
 /// The shortest default purge interval.
 const MAX_UNLIMITED_FREEZE_INTERVAL: Duration = Duration::from_mins(5);
 
+/// An upload that takes longer ends the epoch. The store may never accept the segment, and a seal in its place aborts
+/// its batches, whose requests have timed out, and lets later ones commit.
+const SEGMENT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub(super) struct Owner {
     pub participant: ShardParticipant,
     pub stream: StreamSender,
@@ -118,12 +122,16 @@ impl Owner {
             let position = segment.position;
             let events = self.events.clone();
             let upload = context.runtime.spawn(Executor::Control, async move {
-                events.send_event(
-                    match segment.upload_segment(&events.host.control_store).await {
-                        UploadOutcome::Stored => ReplicaEvent::Uploaded(position),
-                        UploadOutcome::Fenced => ReplicaEvent::Fenced,
-                    },
-                );
+                let upload = segment.upload_segment(&events.host.control_store);
+                let runtime = &events.host.runtime;
+                let outcome = runtime.run_with_timeout(SEGMENT_UPLOAD_TIMEOUT, upload).await;
+                if outcome.is_none() {
+                    tracing::warn!(shard = ?events.key, ?position, "WAL segment was not stored within {SEGMENT_UPLOAD_TIMEOUT:?}; ending the epoch");
+                }
+                events.send_event(match outcome {
+                    Some(UploadOutcome::Stored) => ReplicaEvent::Uploaded(position),
+                    Some(UploadOutcome::Fenced) | None => ReplicaEvent::Fenced,
+                });
             });
             self.uploads.insert(position, upload);
         }

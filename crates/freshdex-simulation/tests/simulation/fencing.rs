@@ -286,3 +286,25 @@ fn repeated_kills_under_load_lose_no_write_and_leak_no_object() {
         check_garbage_collection(workload).await
     });
 }
+
+#[test]
+fn segment_that_the_store_always_refuses_ends_its_epoch() {
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 1,
+        standby_count: 0,
+    };
+    run_directed(2, topology, async |fixture| {
+        let (workload, gateway) = (&fixture.workload, &fixture.owner);
+        let mut is_sealed = false;
+        let store = &workload.cluster.store;
+        store.add_rule(3600 * SECOND, move |request| {
+            is_sealed |= request.object_kind == ObjectKind::Seal;
+            (is_segment_put(request) && !is_sealed).then_some(StoreFault::Fail)
+        });
+        ensure!(!workload.send_write(gateway).await, "a write succeeded");
+        sleep(60 * SECOND).await;
+        ensure!(workload.send_write(gateway).await, "writes are blocked");
+        Ok(())
+    });
+}
