@@ -196,3 +196,16 @@ async fn large_put_on_a_slow_link_counts_as_no_latency() {
         assert_eq!(!pending.is_zero(), is_overdue, "{size_bytes} bytes");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn failing_requests_of_some_indexes_delay_no_other_index() {
+    let (store, endpoint) = create_store();
+    let store = store.with_class(RequestClass::Log);
+    let paths = Vec::from_iter((0..2000).map(|number| format!("indexes/{}/{number}", number % 4)));
+    (endpoint.paths_in_flight.lock()).extend(paths.iter().map(|path| path.as_str().into()));
+    let puts = (paths.iter()).map(|path| store.put_object(path, Bytes::new()));
+    let mut failing_puts = join_all(puts);
+    timeout(PUT_LATENCY, &mut failing_puts).await.unwrap_err();
+    let put = store.put_object("indexes/4/0", Bytes::new());
+    timeout(PUT_LATENCY * 11 / 10, put).await.unwrap();
+}

@@ -97,7 +97,7 @@ impl Store {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let _permit = self.limits.acquire_permit(self.class).await;
+        let _permit = self.limits.acquire_permit(self.class, path).await;
         self.run_attempts(path, schedule, start_attempt).await
     }
 
@@ -109,7 +109,7 @@ impl Store {
         schedule: AttemptSchedule,
         start_attempt: impl Fn() -> F,
     ) -> T {
-        let _permit = self.limits.acquire_permit(self.class).await;
+        let _permit = self.limits.acquire_permit(self.class, path).await;
         let transfer_time = schedule.hedge_delay * u32::from(schedule.size_bytes > 0);
         let descriptor = RequestDescriptor::new(operation, path, schedule.size_bytes);
         let now = self.runtime.get_time();

@@ -289,7 +289,7 @@ impl Store {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let _permit = self.limits.acquire_permit(self.class).await;
+        let _permit = self.limits.acquire_permit(self.class, path).await;
         let start_time = self.runtime.get_time();
         self.hedge_budget.record_request(size_bytes);
         let schedule = self.get_schedule(size_bytes);
@@ -384,7 +384,7 @@ impl Store {
         content: Bytes,
         sender: oneshot::Sender<UpdateVersion>,
     ) -> Option<()> {
-        let _permit = self.limits.acquire_permit(self.class).await;
+        let _permit = self.limits.acquire_permit(self.class, &path).await;
         let start_time = self.runtime.get_time();
         let put = self.send_put(&path, &content, PutMode::Create);
         let answer = self.runtime.run_with_timeout(COPY_TIMEOUT, put).await?;
