@@ -394,3 +394,30 @@ fn known_issue_split_into_very_many_shards_delays_writes() {
         "known issue: a split into 1,024 shards delays writes by {wide_latency:?}, and one into 2 by {narrow_latency:?}"
     );
 }
+
+#[test]
+fn children_share_one_download_of_their_parent_after_a_cache_loss() {
+    run_splittable(3, async |_, workload| {
+        let cluster = &workload.cluster;
+        set_merges_paused(workload, true).await?;
+        update_settings(workload, json!({"number_of_shards": 8})).await?;
+        update_settings(workload, json!({"number_of_replicas": MACHINE_COUNT - 1})).await?;
+        sleep(10 * SECOND).await;
+        let mut files = cluster.store.list_objects();
+        files.retain(|path, _| path.contains("/files/"));
+        let stored_bytes: u64 = files.values().map(|content| content.len() as u64).sum();
+        restart_without_caches(cluster);
+        cluster.wait_until_green().await?;
+        for gateway in cluster.list_gateways() {
+            let statistics = gateway.call_node(|node| async move { node.get_node_statistics() });
+            let counters = statistics.await.context("the gateway was killed")?.counters;
+            let downloaded_bytes = counters["flow_bytes_table_download"];
+            // Each file has four children. A download that a change of role has cancelled is repeated.
+            ensure!(
+                (1..2 * stored_bytes).contains(&downloaded_bytes),
+                "a node has downloaded {downloaded_bytes} bytes of {stored_bytes} stored bytes"
+            );
+        }
+        workload.restart_and_check().await
+    });
+}

@@ -1,8 +1,11 @@
 //! The files that a shard has inherited in a split: one copy for all replicas of a node, until each has rewritten them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::Result;
+use freshdex_core::service::IndexId;
 use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{FileReference, Job};
 use parking_lot::Mutex;
@@ -11,12 +14,34 @@ use super::ReplicaStorage;
 use super::files::ShardFiles;
 use super::manifest::Manifest;
 use crate::catalog::ShardKey;
+use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
 
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Shards skip files that other merges have reserved, so two of them can wait for each other.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// By file name, the shard that last began to download the file. A shard holds the lock during its downloads.
+type DownloadedFiles = tokio::sync::Mutex<BTreeMap<String, ShardKey>>;
+
+/// By index and by the ancestor that has written the files.
+#[derive(Default)]
+pub(super) struct InheritedDownloads(Mutex<BTreeMap<(IndexId, ShardKey), Arc<DownloadedFiles>>>);
+
+impl InheritedDownloads {
+    fn get_files(
+        &self,
+        host: &ReplicaHost,
+        index_id: IndexId,
+        writer: ShardKey,
+    ) -> Arc<DownloadedFiles> {
+        let state = host.endpoint.state.load();
+        let mut downloads = self.0.lock();
+        downloads.retain(|(index_id, _), _| state.indexes.contains_key(index_id));
+        downloads.entry((index_id, writer)).or_default().clone()
+    }
+}
 
 impl ShardFiles {
     /// Returns the ancestors whose directories have a file of `manifest`.
@@ -50,6 +75,55 @@ impl ShardFiles {
                 }
             }
         }
+        self.create_links(host, links).await;
+    }
+
+    /// Fetches the inherited ones of `files` that the cache lacks, once for all children that open at the same time.
+    pub(super) async fn download_inherited_files(
+        &self,
+        host: &ReplicaHost,
+        files: &[FileReference],
+        limit: &TransferLimit,
+    ) -> Result<()> {
+        let key = self.locations.key;
+        for writer in Vec::from_iter(self.locations.list_ancestors()) {
+            let missing_files = self.list_missing_files(files, writer);
+            if missing_files.is_empty() {
+                continue;
+            }
+            let sources = host
+                .preloads
+                .downloads
+                .get_files(host, key.index_id, writer);
+            let mut sources = sources.lock().await;
+            let find_link = |file: FileReference| {
+                let directory = sources.get(&file.name)?.to_cache_name();
+                Some((file.name, directory))
+            };
+            let links = missing_files.into_iter().filter_map(find_link).collect();
+            self.create_links(host, links).await;
+            let missing_files = self.list_missing_files(files, writer);
+            self.check_cache_space(host, &missing_files).await?;
+            // Before the download, because a change of the replica's role cancels it.
+            sources.extend(missing_files.iter().map(|file| (file.name.clone(), key)));
+            // The caller fetches all files, and then handles those that are gone.
+            self.fetch_each_file(host, missing_files, limit).await;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `files` that `writer` has written and that the cache lacks.
+    fn list_missing_files(&self, files: &[FileReference], writer: ShardKey) -> Vec<FileReference> {
+        let cached_names = BTreeSet::from_iter(self.cache.list_cached_files());
+        let is_missing = |file: &&FileReference| {
+            self.locations.find_writer(&file.name) == writer && !cached_names.contains(&file.name)
+        };
+        files.iter().filter(is_missing).cloned().collect()
+    }
+
+    /// Each of `links` has a file's name and its source directory.
+    async fn create_links(&self, host: &ReplicaHost, links: Vec<(String, String)>) {
+        let key = self.locations.key;
         if links.is_empty() {
             return;
         }

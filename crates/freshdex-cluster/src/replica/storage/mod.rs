@@ -127,6 +127,9 @@ impl CachedManifest {
                 .collect();
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
             files.link_inherited_files(host, &new_files).await;
+            files
+                .download_inherited_files(host, &new_files, &limit)
+                .await?;
             files.check_cache_space(host, &new_files).await?;
             let results = files.fetch_each_file(host, new_files, &limit).await;
             verified_files.extend(results.iter().flatten().cloned());

@@ -13,6 +13,7 @@ use freshdex_shard::{FileReference, PreloadedShard, TableManifest};
 use parking_lot::Mutex;
 
 use super::files::ShardFiles;
+use super::inherited::InheritedDownloads;
 use super::manifest::Manifest;
 use super::{list_unused_names, load_shard};
 use crate::catalog::ShardKey;
@@ -104,12 +105,15 @@ impl Drop for SharedState {
 
 /// Of the children on one node.
 #[derive(Default)]
-pub(crate) struct Preloads(Mutex<BTreeMap<ShardKey, Weak<SharedState>>>);
+pub(crate) struct Preloads {
+    states: Mutex<BTreeMap<ShardKey, Weak<SharedState>>>,
+    pub(super) downloads: InheritedDownloads,
+}
 
 impl Preloads {
     /// Ends the shard's preloading after its current step. The result is empty for any other shard.
     pub(super) async fn take_preload(&self, key: ShardKey) -> Preload {
-        let state = self.0.lock().get(&key).and_then(Weak::upgrade);
+        let state = self.states.lock().get(&key).and_then(Weak::upgrade);
         match state {
             Some(state) => state.preload.lock().await.take().unwrap_or_default(),
             None => Preload::default(),
@@ -129,7 +133,7 @@ impl Preloader {
             outcome: Mutex::default(),
             runtime: host.runtime.clone(),
         });
-        let mut states = host.preloads.0.lock();
+        let mut states = host.preloads.states.lock();
         states.retain(|_, state| state.strong_count() > 0);
         states.insert(key, Arc::downgrade(&state));
         let task = follow_parent(host.clone(), key, parent_key, state.clone());
