@@ -136,9 +136,11 @@ impl NewFields {
                     encode(schema, UpdateForm::Whole).map(|()| UpdateForm::Whole)
                 },
             )?,
-            Some(Outcome::Refused) => {
-                encode_mapped_parts(current_schema, UpdateForm::ConditionOnly, encode)?
-            }
+            Some(Outcome::Refused) => encode_mapped_parts(
+                current_schema,
+                UpdateForm::from_failing_condition(item.condition),
+                encode,
+            )?,
             Some(Outcome::Applied {
                 has_row,
                 written_json,

@@ -204,7 +204,8 @@ impl Bulk {
                         .iter()
                         .flatten()
                         .any(|result| result.status.is_error())
-                    || (batch.items.iter()).any(|item| item.form == UpdateForm::ConditionOnly)
+                    || (batch.items.iter())
+                        .any(|item| matches!(item.form, UpdateForm::ConditionOnly { .. }))
             }
             Err(_) => true,
         });

@@ -10,7 +10,7 @@ use freshdex_core::operation::{
     ResultDetail, SemanticsVersion, encode_operation, force_operation, set_operation_kind,
 };
 use freshdex_core::search::SourceFilter;
-use freshdex_core::{Error, ErrorKind, Schema};
+use freshdex_core::{Error, ErrorKind, Schema, Version};
 use freshdex_script::ScriptCall;
 use serde::de::IgnoredAny;
 
@@ -39,17 +39,37 @@ pub(super) enum UpdateForm {
     /// Fails if the row exists.
     WithoutPatch,
     /// Changes nothing, and reports whether the row is missing or the condition fails.
-    ConditionOnly,
+    ConditionOnly {
+        /// The lowest stored `_version` that the update's external version conflicts with, or 0 if it has none.
+        min_conflicting_version: u64,
+    },
 }
 
 impl UpdateForm {
+    pub fn from_failing_condition(condition: Condition) -> Self {
+        Self::ConditionOnly {
+            min_conflicting_version: match condition {
+                Condition::External(version) => version,
+                Condition::ExternalOrEqual(version) => version.saturating_add(1),
+                _ => 0,
+            },
+        }
+    }
+
     /// Returns whether the update has failed because its row was not the one that this form was chosen for.
     #[inline]
     pub fn is_outdated(self, result: &OperationResult) -> bool {
         match (self, result.status, result.detail.as_deref()) {
             (Self::Mapped, ..) => false,
             (Self::WithoutUpsert, OperationStatus::DocumentMissing, _) => true,
-            (Self::ConditionOnly, status, _) => !status.is_error(),
+            (
+                Self::ConditionOnly {
+                    min_conflicting_version,
+                },
+                OperationStatus::VersionConflict,
+                _,
+            ) => result.document_version < min_conflicting_version,
+            (Self::ConditionOnly { .. }, status, _) => !status.is_error(),
             (Self::WithoutPatch, OperationStatus::VersionConflict, _) => {
                 result.sequence_number != 0
             }
@@ -121,9 +141,21 @@ pub(super) fn encode_update(
         (UpdateForm::WithoutPatch, _) => {
             set_operation_kind(output, operation_offset, OperationKind::Create)
         }
-        (UpdateForm::ConditionOnly, _) => {
+        (UpdateForm::ConditionOnly { .. }, _) => {
+            // An empty patch would store its external version.
+            let condition = match condition {
+                Condition::External(_) | Condition::ExternalOrEqual(_) => {
+                    Condition::IfSequenceNumber(Version::MAX)
+                }
+                _ => condition,
+            };
             output.truncate(operation_offset);
-            return encode_operation(output, OperationKind::Update, condition, key, |_| Ok(()));
+            let kind = if options.is_upsert() {
+                OperationKind::Upsert
+            } else {
+                OperationKind::Update
+            };
+            return encode_operation(output, kind, condition, key, |_| Ok(()));
         }
         (_, true) => set_operation_kind(output, operation_offset, OperationKind::Upsert),
         (_, false) => {}
@@ -199,6 +231,9 @@ impl<'a> UpdateOptions<'a> {
         semantics: SemanticsVersion,
         encoder: &mut MembersEncoder<'_>,
     ) -> Result<(), Error> {
+        if matches!(self.form, UpdateForm::ConditionOnly { .. }) {
+            return Ok(());
+        }
         if self.is_patch_upserted || self.form == UpdateForm::WithoutUpsert {
             self.upsert_reader = None;
         }
@@ -243,7 +278,7 @@ impl<'a> UpdateOptions<'a> {
                 self.has_patch = true;
                 if matches!(
                     self.form,
-                    UpdateForm::WithoutPatch | UpdateForm::ConditionOnly
+                    UpdateForm::WithoutPatch | UpdateForm::ConditionOnly { .. }
                 ) {
                     return JsonValue::read_value(reader)
                         .map(drop)

@@ -86,7 +86,14 @@ pub fn decide_operation(
         KeyState::Deleted { document_version } => (Some(document_version), None),
         KeyState::Unknown => (None, None),
     };
-    let refuse = |status| Err(state.create_result(status));
+    let refuse = |status| {
+        let mut result = state.create_result(status);
+        // No row has this sequence number. A gateway uses it to learn the version of a row or of a remembered delete.
+        if condition == Condition::IfSequenceNumber(Version::MAX) {
+            result.document_version = known_version.unwrap_or(0);
+        }
+        Err(result)
+    };
     let next_version = known_version.unwrap_or(0).saturating_add(1);
     let (is_satisfied, new_version) = match condition {
         Condition::None => (true, next_version),
@@ -95,13 +102,6 @@ pub fn decide_operation(
         Condition::ExternalOrEqual(version) => (known_version <= Some(version), version),
     };
     let status = match (kind, current) {
-        // No row has this sequence number. A gateway uses it to learn the version of a remembered delete.
-        (OperationKind::Update, None) if condition == Condition::IfSequenceNumber(Version::MAX) => {
-            return Err(OperationResult {
-                document_version: known_version.unwrap_or(0),
-                ..state.create_result(OperationStatus::DocumentMissing)
-            });
-        }
         (OperationKind::Update, None) => return refuse(OperationStatus::DocumentMissing),
         (OperationKind::Create, Some(_)) => return refuse(OperationStatus::VersionConflict),
         _ if !is_satisfied => return refuse(OperationStatus::VersionConflict),

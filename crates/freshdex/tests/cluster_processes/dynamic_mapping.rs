@@ -30,7 +30,16 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             json!({"index": {"_id": key, "version": version, "version_type": "external"}})
         )
     };
+    let versioned_update = |key, version: u64| {
+        patch_or_insert(key).replace(
+            "\"_id\"",
+            &format!(r#""version":{version},"version_type":"external","_id""#),
+        )
+    };
     let cases = [
+        (versioned_update("old", 1), json!([[409], null])),
+        (versioned_update("deleted", 9), json!([[409], null])),
+        (versioned_update("deleted", 10), json!([[201], "float"])),
         (
             update("new", json!({"doc": {"price": 5}})),
             json!([[404], null]),
