@@ -9,4 +9,4 @@
 | `merge_fetches_a_corrupt_input_again` | Its fault replaces files, and a merge reads a pack through the intact earlier mapping, so the expected new epoch has no cause | It stays as it was, without packs. `merge_of_packs_is_unaffected_by_replaced_cache_files` checks the stored rows with packs |
 | `isolated_minority_is_never_elected_during_a_rolling_restart` | Its replacement machine was outside the partition. As the coordinator it let the minority join, and another node then reached no replica of a shard | The partition includes the replacement machines |
 
-**Open.** At the simulation's few packets a second, a loss of 5% is not always found within 5 s. Reads are not relayed across a partial partition.
+Two of these failures had further causes: [light packet loss](new-light-packet-loss.md) and [the partial partition](new-partial-partition-fails-searches.md).

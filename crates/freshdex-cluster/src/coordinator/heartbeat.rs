@@ -60,6 +60,7 @@ impl Heartbeat {
 
     pub(crate) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
         self.subscriber.poll_request(context);
+        self.sensor.poll_loss_probes(context);
         let report_time = context
             .report_time
             .max(self.report_pacer.get_earliest_time());

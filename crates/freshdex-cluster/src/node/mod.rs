@@ -32,7 +32,8 @@ use crate::replica::requests::{MaintenanceRequest, PrefetchRequest, TiersRequest
 use crate::replica::storage::cache::Cache;
 use crate::replica::store_comparison::StoreProbeRequest;
 use crate::rpc::{
-    Body, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network, RequestKind,
+    Body, CallRoute, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network,
+    RequestKind,
 };
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -134,7 +135,13 @@ impl Node {
         self.gateway.clone()
     }
 
-    fn serve_call(&self, from: NodeId, call_id: u64, kind: RequestKind, body: Body) -> Result<()> {
+    fn serve_call(
+        &self,
+        from: CallRoute,
+        call_id: u64,
+        kind: RequestKind,
+        body: Body,
+    ) -> Result<()> {
         let Self {
             endpoint,
             replicas,
@@ -208,17 +215,39 @@ impl Deref for Node {
 
 impl MessageReceiver for Node {
     fn receive_message(&self, from: NodeId, message: Message) -> Result<()> {
-        if !self.coordinator.verified_peers.load().contains(&from) {
-            (self.event_sink)(Event::UnverifiedPeer(from));
+        self.dispatch_message(from.into(), message)
+    }
+}
+
+impl Node {
+    fn dispatch_message(&self, from: CallRoute, message: Message) -> Result<()> {
+        if !self
+            .coordinator
+            .verified_peers
+            .load()
+            .contains(&from.peer_id)
+        {
+            (self.event_sink)(Event::UnverifiedPeer(from.peer_id));
             return Ok(());
         }
         let Message { header, body } = message;
         match header {
             Header::Notification(kind) => {
                 let message = ControlMessage::decode_body(kind, body)?;
-                (self.event_sink)(Event::Message { from, message });
+                (self.event_sink)(Event::Message {
+                    from: from.peer_id,
+                    message,
+                });
             }
             Header::Relay { to, kind } => (self.event_sink)(Event::Relay { to, kind, body }),
+            Header::CallRelay { to } => self.endpoint.relay_call_message(from.peer_id, to, body),
+            Header::RelayedCall { from: peer_id } => {
+                let route = CallRoute {
+                    peer_id,
+                    relay_id: Some(from.peer_id),
+                };
+                self.dispatch_message(route, Message::from_nested_body(body)?)?
+            }
             Header::Request { call_id, kind } => self.serve_call(from, call_id, kind, body)?,
             Header::Reply { call_id, .. } => self.endpoint.receive_reply(call_id, body),
             Header::ReplyPart {

@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
 use super::message::BodyValue;
-use super::{Body, Endpoint, Header, Lane, Message, RequestKind};
+use super::{Body, CallRoute, Endpoint, Header, Lane, RequestKind};
 use crate::catalog::NodeId;
 
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(60);
@@ -109,7 +109,7 @@ pub(crate) enum Alternative {
 pub(super) struct Call<'a, R: Request> {
     endpoint: &'a Endpoint,
     call_id: u64,
-    to: NodeId,
+    route: CallRoute,
     reply: oneshot::Receiver<ReplyBody>,
     request_type: PhantomData<fn() -> R>,
 }
@@ -141,9 +141,10 @@ impl<R: Request> Call<'_, R> {
         let Self {
             endpoint,
             call_id,
-            to,
+            route,
             ..
         } = *self;
+        let to = route.peer_id;
         let probe_limit = if alternative == Alternative::Replica {
             1
         } else {
@@ -163,6 +164,9 @@ impl<R: Request> Call<'_, R> {
                 .lock()
                 .get_mut(&call_id)
                 .map(count_probe);
+            if probe_count > Some(1) {
+                endpoint.reachability.record_silent_peer(to);
+            }
             let state = endpoint.state.load();
             let is_replaced = alternative == Alternative::Successor && state.coordinator != to;
             if probe_count > Some(probe_limit) || is_replaced || !state.members.contains_key(&to) {
@@ -171,7 +175,7 @@ impl<R: Request> Call<'_, R> {
                 return Err(Error::unavailable(format!("node [{name}] does not answer")));
             }
             let lane = R::KIND.get_lane();
-            endpoint.send_call_message(to, Header::Probe { call_id, lane }, ());
+            endpoint.send_call_message(route, Header::Probe { call_id, lane }, ());
         }
     }
 }
@@ -181,13 +185,14 @@ impl<R: Request> Drop for Call<'_, R> {
         let Self {
             endpoint,
             call_id,
-            to,
+            route,
             ..
         } = *self;
+        let to = route.peer_id;
         let is_unanswered = endpoint.calls.outgoing.lock().remove(&call_id).is_some();
         if is_unanswered && R::IS_READ_ONLY {
             let lane = R::KIND.get_lane();
-            endpoint.send_call_message(to, Header::Cancellation { call_id, lane }, ());
+            endpoint.send_call_message(route, Header::Cancellation { call_id, lane }, ());
         }
         if let Entry::Occupied(mut count) = endpoint.calls.pending_counts.lock().entry(to) {
             *count.get_mut() -= 1;
@@ -199,11 +204,6 @@ impl<R: Request> Drop for Call<'_, R> {
 }
 
 impl Endpoint {
-    fn send_call_message(&self, to: NodeId, header: Header, value: impl BodyValue) {
-        let body = Body::new(value);
-        self.network.send_message(to, Message { header, body });
-    }
-
     /// Returns how many of this node's calls `node_id` has not answered yet.
     pub(crate) fn count_pending_calls(&self, node_id: NodeId) -> usize {
         self.calls
@@ -224,7 +224,7 @@ impl Endpoint {
             suspicion.last_probe_time = self.runtime.get_time();
             drop(suspects);
             self.send_call_message(
-                node_id,
+                node_id.into(),
                 Header::Probe {
                     call_id: 0,
                     lane: Lane::Read,
@@ -262,12 +262,12 @@ impl Endpoint {
         };
         self.calls.outgoing.lock().insert(call_id, call);
         *self.calls.pending_counts.lock().entry(to).or_default() += 1;
-        let kind = R::KIND;
-        self.send_call_message(to, Header::Request { call_id, kind }, request);
+        let (kind, route) = (R::KIND, self.choose_route(to));
+        self.send_call_message(route, Header::Request { call_id, kind }, request);
         Call {
             endpoint: self,
             call_id,
-            to,
+            route,
             reply,
             request_type: PhantomData,
         }
@@ -289,7 +289,7 @@ impl Endpoint {
 
     pub(crate) fn receive_reply_part(
         &self,
-        from: NodeId,
+        from: CallRoute,
         call_id: u64,
         lane: Lane,
         part: Bytes,
@@ -308,9 +308,9 @@ impl Endpoint {
         self.send_call_message(from, Header::PartReceipt { call_id, lane }, ());
     }
 
-    pub(crate) fn receive_part_receipt(&self, from: NodeId, call_id: u64) {
+    pub(crate) fn receive_part_receipt(&self, from: CallRoute, call_id: u64) {
         let mut incoming = self.calls.incoming.lock();
-        let call = incoming.get_mut(&(from, call_id));
+        let call = incoming.get_mut(&(from.peer_id, call_id));
         if let Some(receipt) = call.and_then(|call| call.part_receipt.take()) {
             _ = receipt.send(());
         }
@@ -318,7 +318,7 @@ impl Endpoint {
 
     async fn send_reply_in_parts(
         &self,
-        to: NodeId,
+        to: CallRoute,
         call_id: u64,
         lane: Lane,
         reply: impl BodyValue,
@@ -333,7 +333,7 @@ impl Endpoint {
             let part = remainder.split_to(remainder.len().min(REPLY_PART_BYTES));
             let is_last = remainder.is_empty();
             let (sender, receipt) = oneshot::channel();
-            match self.calls.incoming.lock().get_mut(&(to, call_id)) {
+            match self.calls.incoming.lock().get_mut(&(to.peer_id, call_id)) {
                 Some(call) => call.part_receipt = Some(sender),
                 None => return,
             }
@@ -353,8 +353,12 @@ impl Endpoint {
         }
     }
 
-    pub(crate) fn answer_probe(&self, from: NodeId, call_id: u64, lane: Lane) {
-        let is_running = self.calls.incoming.lock().contains_key(&(from, call_id));
+    pub(crate) fn answer_probe(&self, from: CallRoute, call_id: u64, lane: Lane) {
+        let is_running = self
+            .calls
+            .incoming
+            .lock()
+            .contains_key(&(from.peer_id, call_id));
         self.send_call_message(
             from,
             Header::ProbeReply {
@@ -366,8 +370,10 @@ impl Endpoint {
         );
     }
 
-    pub(crate) fn receive_probe_reply(&self, from: NodeId, call_id: u64, is_running: bool) {
-        self.calls.suspects.lock().remove(&from);
+    pub(crate) fn receive_probe_reply(&self, from: CallRoute, call_id: u64, is_running: bool) {
+        if from.relay_id.is_none() {
+            self.calls.suspects.lock().remove(&from.peer_id);
+        }
         let mut outgoing = self.calls.outgoing.lock();
         if !is_running {
             outgoing.remove(&call_id);
@@ -377,19 +383,19 @@ impl Endpoint {
         }
     }
 
-    pub(crate) fn end_incoming_call(&self, from: NodeId, call_id: u64) {
-        self.calls.incoming.lock().remove(&(from, call_id));
+    pub(crate) fn end_incoming_call(&self, from: CallRoute, call_id: u64) {
+        self.calls.incoming.lock().remove(&(from.peer_id, call_id));
     }
 
     /// Returns `None` if the caller has cancelled the call.
     async fn run_handler<R: Request>(
         &self,
         server: &Arc<R::Server>,
-        from: NodeId,
+        from: CallRoute,
         call_id: u64,
         request: R,
     ) -> Option<Result<R::Reply>> {
-        self.calls.incoming.lock().get(&(from, call_id))?;
+        self.calls.incoming.lock().get(&(from.peer_id, call_id))?;
         let mut handler = pin!(request.handle_request(server));
         if !R::IS_READ_ONLY {
             return Some(handler.await);
@@ -401,7 +407,7 @@ impl Endpoint {
         self.calls
             .incoming
             .lock()
-            .get_mut(&(from, call_id))?
+            .get_mut(&(from.peer_id, call_id))?
             .cancellation = Some(sender);
         self.answer_probe(from, call_id, R::KIND.get_lane());
         match select(handler, cancellation).await {
@@ -413,7 +419,7 @@ impl Endpoint {
     pub(crate) fn serve_call<R: Request>(
         self: &Arc<Self>,
         server: &Arc<R::Server>,
-        from: NodeId,
+        from: CallRoute,
         call_id: u64,
         body: Body,
     ) -> Result<()> {
@@ -424,7 +430,7 @@ impl Endpoint {
         self.calls
             .incoming
             .lock()
-            .insert((from, call_id), IncomingCall::default());
+            .insert((from.peer_id, call_id), IncomingCall::default());
         let call = async move {
             let Some(reply) = endpoint.run_handler(&server, from, call_id, request).await else {
                 return;

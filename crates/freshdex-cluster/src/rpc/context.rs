@@ -183,6 +183,16 @@ impl Context {
         }
     }
 
+    /// Decides which peers' calls are relayed, and pings those whose path may have broken or recovered.
+    pub(crate) fn update_reachability(&mut self) {
+        let peer_ids = self.paths.collect_unreachable_peers(self.now);
+        for peer_id in self.endpoint.reachability.set_unreachable_peers(peer_ids) {
+            if self.state.members.contains_key(&peer_id) {
+                self.ping_peer(peer_id, PING_INTERVAL);
+            }
+        }
+    }
+
     /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
     pub(crate) fn send_message<N: Notification>(&mut self, to: NodeId, message: N) {
         let coordinator = self.state.coordinator;

@@ -183,6 +183,14 @@ pub(crate) enum Header {
         call_id: u64,
         lane: Lane,
     },
+    /// Asks the coordinator to forward the body, which is a message of a call. From cluster version 3.
+    CallRelay {
+        to: NodeId,
+    },
+    /// The forwarded form of [`Self::CallRelay`].
+    RelayedCall {
+        from: NodeId,
+    },
 }
 
 pub(crate) trait BodyValue: Any + Send {
@@ -223,10 +231,19 @@ pub struct Message {
 }
 
 impl Message {
+    /// Nodes of every cluster version ignore the message, because no call has the id 0.
+    pub(crate) fn create_padding(lane: Lane, padding: &'static [u8]) -> Self {
+        Self {
+            header: Header::Cancellation { call_id: 0, lane },
+            body: Body::Encoded(Bytes::from_static(padding)),
+        }
+    }
+
     pub(crate) fn get_lane(&self) -> Lane {
         match self.header {
             Header::Notification(kind) => kind.get_lane(),
             Header::Relay { .. } => Lane::Write,
+            Header::CallRelay { .. } | Header::RelayedCall { .. } => Lane::Read,
             Header::Request { kind, .. } => kind.get_lane(),
             Header::Reply { lane, .. }
             | Header::ReplyPart { lane, .. }
@@ -241,7 +258,11 @@ impl Message {
     pub(crate) fn is_written_by_sender(&self) -> bool {
         !matches!(
             self.header,
-            Header::Notification(_) | Header::Relay { .. } | Header::Cancellation { .. }
+            Header::Notification(_)
+                | Header::Relay { .. }
+                | Header::Cancellation { .. }
+                | Header::CallRelay { .. }
+                | Header::RelayedCall { .. }
         )
     }
 
@@ -252,6 +273,16 @@ impl Message {
             Body::Value(value) => value.encode_value(output),
             Body::Encoded(encoded) => output.extend_from_slice(encoded),
         }
+    }
+
+    pub(super) fn to_nested_body(&self) -> Body {
+        let mut encoded = Vec::new();
+        self.encode_message(&mut encoded);
+        Body::new(Bytes::from(encoded))
+    }
+
+    pub(crate) fn from_nested_body(body: Body) -> Result<Self> {
+        Self::decode_message(&body.decode_value()?)
     }
 
     pub fn decode_message(encoded: &Bytes) -> Result<Self> {

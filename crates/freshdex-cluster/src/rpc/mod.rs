@@ -6,6 +6,7 @@ mod context;
 mod hedge;
 mod message;
 mod peers;
+mod relay;
 mod transport;
 
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use self::hedge::HedgeDelay;
 pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKind, RequestKind};
 pub use self::message::{Message, MessageReceiver, Network, SegmentCounts};
 pub(crate) use self::peers::PathMessage;
+pub(crate) use self::relay::CallRoute;
+use self::relay::Reachability;
 pub use self::transport::TcpNetwork;
 use crate::catalog::{ClusterState, NodeDescriptor, NodeId};
 
@@ -32,6 +35,7 @@ pub(crate) struct Endpoint {
     runtime: Runtime,
     calls: Calls,
     hedge_delay: HedgeDelay,
+    reachability: Reachability,
 }
 
 impl Endpoint {
@@ -43,6 +47,7 @@ impl Endpoint {
             runtime,
             calls: Calls::default(),
             hedge_delay: HedgeDelay::default(),
+            reachability: Reachability::default(),
         }
     }
 

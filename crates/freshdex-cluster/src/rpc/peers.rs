@@ -1,6 +1,6 @@
 //! What pings reveal about the path to each peer: whether it is broken, its round trip, and how long packets queue on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshdex_runtime::Time;
@@ -71,6 +71,13 @@ impl PeerPaths {
             .get(&to)
             .and_then(|path| path.unanswered_since)
             .is_some_and(|since| now > since + PATH_TIMEOUT)
+    }
+
+    pub(crate) fn collect_unreachable_peers(&self, now: Time) -> BTreeSet<NodeId> {
+        let peer_ids = self.paths.keys().copied();
+        peer_ids
+            .filter(|peer_id| self.is_broken(now, *peer_id))
+            .collect()
     }
 
     pub(crate) fn record_pong(&mut self, now: Time, from: NodeId, send_time: Time) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_core::service::{ClusterStatus, NodeState};
 use freshdex_simulation::degradation::Degradation;
+use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -57,7 +58,7 @@ impl Fixture {
     }
 
     /// Sends open-loop writes and searches through every node.
-    async fn send_requests(&self, duration: Duration) {
+    pub(crate) async fn send_requests(&self, duration: Duration) {
         let cluster = &self.workload.cluster;
         let gateways = cluster.list_gateways();
         let start_time = Instant::now();
@@ -239,12 +240,33 @@ fn node_with_light_packet_loss_in_one_direction_stops_delaying_the_others() {
     check_each_role(Degradation::IncomingPacketLoss);
 }
 
-/// A few seeds in 100 miss the reaction time.
+/// The estimate of the loss is statistical, so only many seeds show a late one.
 #[test]
-#[should_panic(expected = "a call failed or exceeded")]
-fn known_issue_light_packet_loss_is_sometimes_detected_late() {
+fn light_packet_loss_is_detected_in_time_on_quiet_paths() {
     check_roles_with_seeds(200, Degradation::OutgoingPacketLoss);
     check_roles_with_seeds(200, Degradation::IncomingPacketLoss);
+}
+
+#[test]
+fn packet_loss_that_is_rare_shared_or_on_one_path_moves_nothing() {
+    run_directed(3 * SEED_COUNT, DENSE_TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let owners = fixture.list_owners().await?;
+        let (owner, machines) = ([fixture.owner.process.machine], cluster.list_machines());
+        let (senders, receivers, loss_ratio) = match fixture.seed % 3 {
+            0 => (&owner[..], &machines[..], 0.005),
+            1 => (&machines[..], &machines[..], 0.03),
+            _ => (&owner[..], &fixture.other_machines[..1], 0.05),
+        };
+        cluster.network.add_fault(
+            senders,
+            receivers,
+            LinkFault::LosePackets(loss_ratio),
+            FAULT_DURATION,
+        );
+        fixture.send_requests(FAULT_DURATION + 5 * SECOND).await;
+        fixture.check_nothing_moved(&owners).await
+    });
 }
 
 #[test]

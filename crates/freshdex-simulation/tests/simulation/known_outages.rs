@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::service::ClusterStatus;
 use freshdex_simulation::cluster::NodeHandle;
-use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -56,46 +55,4 @@ fn known_issue_mapping_change_waits_while_a_split_loads() {
         sleep(FAULT_DURATION).await;
         Ok(())
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a member reaches no replica")]
-fn known_issue_search_fails_in_a_partial_partition() {
-    run_directed(
-        SEED_COUNT,
-        Topology {
-            node_count: 5,
-            ..TOPOLOGY
-        },
-        async |fixture| {
-            let cluster = &fixture.workload.cluster;
-            let status = request_status(&fixture.owner).await?;
-            let shard = &status.shards[0];
-            let (replicas, gateways): (Vec<usize>, Vec<usize>) = (0..5)
-                .filter(|machine: &usize| machine.to_string() != status.coordinator)
-                .partition(|machine| {
-                    shard
-                        .standbys
-                        .iter()
-                        .chain(&shard.owner)
-                        .any(|name| *name == machine.to_string())
-                });
-            cluster.network.add_partition(
-                &replicas,
-                &gateways,
-                LinkFault::Lose(1.0),
-                FAULT_DURATION,
-            );
-            sleep(10 * SECOND).await;
-            let gateway = cluster
-                .find_node(gateways[0])
-                .context("the node has stopped")?;
-            ensure!(
-                fixture.workload.send_read(&gateway).await,
-                "known issue: a member reaches no replica"
-            );
-            sleep(FAULT_DURATION).await;
-            Ok(())
-        },
-    );
 }

@@ -18,6 +18,7 @@ mod known_outages;
 mod lease;
 mod message_counts;
 mod missing_objects;
+mod partial_partitions;
 mod protocol_rules;
 mod random_faults;
 mod reclamation;

@@ -13,7 +13,7 @@ const WINDOW: Duration = Duration::from_secs(15);
 
 /// The store has recovered once most nodes have had only far quicker PUTs for this long. Earlier ones would hide the
 /// fault of a single node.
-const RECOVERY_WINDOW: Duration = Duration::from_secs(3);
+const RECOVERY_WINDOW: Duration = Duration::from_secs(4);
 
 /// A longer PUT has waited for the end of an outage, and says nothing about the store's latency.
 const MAX_LATENCY: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ pub(super) struct PutHistory(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
 impl PutHistory {
     pub(super) fn record_observations(&mut self, now: Time, input: &HealthInput<'_>) {
         for (&node_id, observation) in &input.observations {
-            if let Some(latency) = observation.puts.maximum.max(observation.puts.pending) {
+            if let Some(latency) = observation.puts.maximum {
                 let latency = latency.min(MAX_LATENCY);
                 let samples = self.0.entry(node_id).or_default();
                 while samples
@@ -35,11 +35,13 @@ impl PutHistory {
                 samples.push_back((now, latency));
             }
         }
+        let max_latencies = self.0.values().map(|samples| samples[0].1);
+        let peak_latency = max_latencies.max().unwrap_or_default();
         let has_recovered = |samples: &&VecDeque<(Time, Duration)>| {
             let recent = samples
                 .iter()
                 .find(|(time, _)| now < *time + RECOVERY_WINDOW);
-            recent.is_none_or(|(_, latency)| latency.mul_f32(OUTLIER_FACTOR) < samples[0].1)
+            recent.is_none_or(|(_, latency)| latency.mul_f32(OUTLIER_FACTOR) < peak_latency)
         };
         let recovered_count = self.0.values().filter(has_recovered).count();
         let window = match recovered_count * 2 > input.members.len() {

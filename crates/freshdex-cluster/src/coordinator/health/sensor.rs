@@ -16,10 +16,15 @@ use crate::catalog::{NodeId, get_cluster_directory};
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::store_task::StoreTask;
 use crate::replica::ReplicaSet;
-use crate::rpc::{Context, SegmentCounts};
+use crate::rpc::{Context, Lane, Message, SegmentCounts};
 use crate::timings::TIMINGS;
 
 const PATH_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A quiet path needs many seconds to show whether a lost packet was chance. After one, the node therefore sends empty
+/// messages at this interval on some of its paths, the lossy ones first.
+const LOSS_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_LOSS_PROBE_PATH_COUNT: usize = 5;
 
 /// A stalled connection retransmits too rarely to affect the counts, so its path is reported as a total loss.
 const STALLED_PATH_COUNTS: SegmentCounts = SegmentCounts {
@@ -54,6 +59,22 @@ pub(crate) struct HealthSensor {
     cache_error_count: u64,
     cache_error_end_time: Time,
     loss_estimator: LossEstimator,
+    loss_probe_peers: Vec<NodeId>,
+    next_loss_probe_time: Time,
+}
+
+fn choose_loss_probe_peers(
+    context: &Context,
+    paths: &BTreeMap<NodeId, SegmentCounts>,
+) -> Vec<NodeId> {
+    let (lossy_peers, other_peers): (Vec<NodeId>, Vec<NodeId>) = (paths.keys())
+        .filter(|peer_id| context.state.members.contains_key(peer_id))
+        .partition(|peer_id| paths[peer_id].lost_count > 0);
+    if lossy_peers.is_empty() {
+        return Vec::new();
+    }
+    let peer_ids = lossy_peers.into_iter().chain(other_peers);
+    peer_ids.take(MAX_LOSS_PROBE_PATH_COUNT).collect()
 }
 
 impl HealthSensor {
@@ -65,6 +86,7 @@ impl HealthSensor {
         health: &HealthSummary,
     ) -> Observation {
         context.ping_successors();
+        context.update_reachability();
         let puts = host.control_store.get_put_latency();
         // A takeover begins with GETs, so it can wait for the store without a pending PUT.
         let is_waiting = replicas
@@ -81,6 +103,7 @@ impl HealthSensor {
         }
         let samples = context.endpoint.network.take_segment_counts();
         let mut segment_counts = self.loss_estimator.record_samples(context.now, samples);
+        self.loss_probe_peers = choose_loss_probe_peers(context, &segment_counts);
         let round_trips = context.paths.collect_round_trips(context.now);
         self.poll_path_probes(context, &round_trips);
         for (&peer_id, &round_trip) in &round_trips {
@@ -100,6 +123,18 @@ impl HealthSensor {
             is_overloaded: context.is_overloaded(),
             has_cache_failure: self.free_cache_bytes < MIN_FREE_CACHE_BYTES
                 || context.now < self.cache_error_end_time,
+        }
+    }
+
+    pub(crate) fn poll_loss_probes(&mut self, context: &mut Context) {
+        if self.loss_probe_peers.is_empty() || !context.poll_deadline(self.next_loss_probe_time) {
+            return;
+        }
+        self.next_loss_probe_time = context.now + LOSS_PROBE_INTERVAL;
+        context.poll_deadline(self.next_loss_probe_time);
+        for &peer_id in &self.loss_probe_peers {
+            let probe = Message::create_padding(Lane::Replication, &[]);
+            context.endpoint.network.send_message(peer_id, probe);
         }
     }
 

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use freshdex_runtime::Threads;
 use parking_lot::RwLock;
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
@@ -34,7 +34,7 @@ use tokio::time::{sleep, timeout};
 use self::handshake::{Authenticator, PeerStream};
 use self::link::Link;
 use self::segments::{PROBE_BYTES, SegmentMeter};
-use super::{Body, Header, Lane, Message, MessageReceiver, Network, SegmentCounts};
+use super::{Lane, Message, MessageReceiver, Network, SegmentCounts};
 use crate::catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -257,7 +257,7 @@ impl Network for TcpNetwork {
         };
         for lane in Lane::ALL {
             if !peer.segment_meter.has_socket(lane) {
-                self.send_message(peer_id, create_padding_message(lane, &[]));
+                self.send_message(peer_id, Message::create_padding(lane, &[]));
             }
         }
     }
@@ -265,7 +265,7 @@ impl Network for TcpNetwork {
     fn probe_path(&self, peer_id: NodeId) {
         self.send_message(
             peer_id,
-            create_padding_message(Lane::Write, &[0; PROBE_BYTES]),
+            Message::create_padding(Lane::Write, &[0; PROBE_BYTES]),
         );
     }
 
@@ -274,14 +274,6 @@ impl Network for TcpNetwork {
         peers
             .get(&peer_id)
             .is_some_and(|peer| peer.segment_meter.is_stalled())
-    }
-}
-
-/// Nodes of every cluster version ignore the message, because no call has the id 0.
-fn create_padding_message(lane: Lane, padding: &'static [u8]) -> Message {
-    Message {
-        header: Header::Cancellation { call_id: 0, lane },
-        body: Body::Encoded(Bytes::from_static(padding)),
     }
 }
 

@@ -75,7 +75,7 @@ fn node_without_inbound_connections_receives_on_every_lane() -> io::Result<()> {
             unreachable.network.connect_lanes(sender.member.id);
             sender
                 .network
-                .send_message(unreachable.member.id, create_padding_message(lane, &[]));
+                .send_message(unreachable.member.id, Message::create_padding(lane, &[]));
             received_count.load(Relaxed) > 0
         });
     }
