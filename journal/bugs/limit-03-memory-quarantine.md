@@ -22,4 +22,4 @@ So did each of three nodes of 600 MiB. A watchdog did the kills: a real cgroup l
 `other_kills_and_clean_stops_quarantine_nothing`.
 
 **Cost.** One thread, and a thread-local addition per call of mimalloc, which was not timed. Two ordinary kills do quarantine an index if each comes within 5 s
-after that index has grown the heap into the last 1/16 of the memory. Memory that holds downloaded WAL segments is not attributed.
+after that index has grown the heap into the last 1/16 of the memory. Memory that holds downloaded WAL segments was attributed only [later](new-unchanged-rows-exhaust-memory.md).

@@ -51,6 +51,15 @@ pub struct AllocationAccount {
     handle_failure: Box<dyn Fn() + Send + Sync>,
 }
 
+struct Charge<'a>(&'a AllocationAccount, i64);
+
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        self.0.finished_bytes.fetch_add(self.1, Relaxed);
+        self.0.running_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
 impl AllocationAccount {
     /// `handle_failure` runs inside the allocator, so it must neither allocate nor panic.
     pub fn new(handle_failure: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
@@ -81,6 +90,12 @@ impl AllocationAccount {
             }
             output
         }
+    }
+
+    /// Counts `size_bytes` like those of a running job until the result is dropped, for work that spans threads.
+    pub fn charge_bytes(&self, size_bytes: u64) -> impl Drop + '_ {
+        self.running_bytes.fetch_add(size_bytes as i64, Relaxed);
+        Charge(self, size_bytes as i64)
     }
 
     /// Returns the bytes of the running jobs.

@@ -15,7 +15,9 @@ pub mod store;
 mod writer;
 
 pub use fencing::list_obsolete_segments;
-pub use reader::{EpochContent, LogContent, list_log_objects, read_last_records, read_log};
+pub use reader::{
+    EpochContent, LogContent, list_log_objects, read_last_records, read_listed_log, read_log,
+};
 pub use repair::{
     EpochEnds, count_lost_segments, create_repair_marker, is_repair_marker, list_seal_positions,
     list_unreplayed_segments, report_unreplayed_segments, restore_seals,

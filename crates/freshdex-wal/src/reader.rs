@@ -72,7 +72,19 @@ pub async fn read_log(
     recorded_ends: &EpochEnds,
 ) -> Result<LogContent> {
     let objects = list_log_objects(store, directory, start).await;
-    let mut sizes = parse_segments(&objects, start);
+    read_listed_log(store, directory, &objects, start, end_epoch, recorded_ends).await
+}
+
+/// Like [`read_log`], with the result of [`list_log_objects`].
+pub async fn read_listed_log(
+    store: &Store,
+    directory: &str,
+    objects: &[(String, u64)],
+    start: LogPosition,
+    end_epoch: Epoch,
+    recorded_ends: &EpochEnds,
+) -> Result<LogContent> {
+    let mut sizes = parse_segments(objects, start);
     let has_replaced_seal = list_seal_positions(recorded_ends).any(|position| {
         sizes
             .get(&position)
@@ -105,7 +117,7 @@ pub async fn read_log(
         epochs,
         has_later_epoch: !later_sizes.is_empty(),
         has_replaced_seal,
-        repair_marker: find_repair_marker(&objects),
+        repair_marker: find_repair_marker(objects),
     })
 }
 

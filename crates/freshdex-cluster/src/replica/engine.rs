@@ -41,6 +41,10 @@ pub(super) struct Engine {
     pub storage: Arc<ReplicaStorage>,
     pub history: History,
     pub statistics: ShardStatistics,
+    /// Of the batches that `history` keeps until a flush. Writes that change little make them larger than the memtables.
+    unflushed_log_bytes: u64,
+    /// Of the last received freeze.
+    freeze_timestamp: Timestamp,
     /// Everything up to it is applied.
     pub applied: Option<Watermark>,
     /// Of the index, at the last housekeeping.
@@ -80,6 +84,8 @@ impl Engine {
             ),
             statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
             storage,
+            unflushed_log_bytes: 0,
+            freeze_timestamp: Timestamp::ZERO,
             applied: None,
             read_timestamp: Timestamp::ZERO,
             events,
@@ -97,6 +103,9 @@ impl Engine {
     pub(super) fn enqueue_batch(&mut self, context: &Context, batch: Arc<CommittedBatch>) {
         if self.history.append_batch(context.now, &batch) {
             self.record_durable_position(context, batch.replay_point);
+            if matches!(batch.payload, Payload::Freeze) {
+                self.freeze_timestamp = batch.timestamp;
+            }
             self.queue.push(batch);
         }
     }
@@ -202,6 +211,7 @@ impl Engine {
         self.history
             .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
+        self.unflushed_log_bytes = self.count_log_bytes_after(flushed_timestamp);
         let batches = self
             .history
             .truncate_stream(flushed_timestamp, stream_needed_after);
@@ -229,6 +239,7 @@ impl Engine {
             tracing::warn!(
                 ?shard,
                 memtable_mib,
+                log_mib = self.unflushed_log_bytes >> 20,
                 run_mib,
                 source_count,
                 "flushes or merges are behind; delaying writes"
@@ -255,10 +266,23 @@ impl Engine {
         )
     }
 
+    fn count_log_bytes_after(&self, timestamp: Timestamp) -> u64 {
+        self.history.get_offset(Timestamp::MAX) - self.history.get_offset(timestamp)
+    }
+
+    /// Returns the size of the batches since the last freeze.
+    pub(super) fn get_active_log_bytes(&self) -> u64 {
+        self.count_log_bytes_after(self.freeze_timestamp)
+    }
+
+    /// Returns the size of the memtables or of their batches, whichever is larger.
+    fn get_unflushed_bytes(&self) -> u64 {
+        (self.statistics.tiers.memtable_bytes).max(self.unflushed_log_bytes)
+    }
+
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
     pub(super) fn exceeds_standby_memory_limit(&self) -> bool {
-        self.statistics.tiers.memtable_bytes
-            > self.events.host.config.freeze_bytes * MAX_STANDBY_MEMTABLES
+        self.get_unflushed_bytes() > self.events.host.config.freeze_bytes * MAX_STANDBY_MEMTABLES
             && self.storage.has_pending_manifest()
     }
 
@@ -266,7 +290,7 @@ impl Engine {
     pub(super) fn get_backlog_level(&self) -> f64 {
         let config = &self.events.host.config;
         let tiers = &self.statistics.tiers;
-        let memtable_count = tiers.memtable_bytes as f64 / config.freeze_bytes as f64;
+        let memtable_count = self.get_unflushed_bytes() as f64 / config.freeze_bytes as f64;
         let run_fraction = tiers.run_bytes as f64 / config.max_merge_backlog_bytes as f64;
         let source_fraction = self.statistics.source_count as f64 / f64::from(MAX_SOURCE_COUNT);
         let memtable_level = memtable_count + 4.0 - MEMTABLES_WITHOUT_PRESSURE as f64;
@@ -285,7 +309,8 @@ impl Engine {
         let config = &self.events.host.config;
         let tiers = &self.statistics.tiers;
         let pressures = [
-            tiers.memtable_bytes as f32 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
+            self.get_unflushed_bytes() as f32
+                / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
                 - 1.0,
             tiers.run_bytes as f32 / config.max_merge_backlog_bytes as f32 * 3.0 - 2.0,
             self.statistics.source_count as f32 / MAX_SOURCE_COUNT * 3.0 - 2.0,

@@ -156,6 +156,7 @@ impl Owner {
             self.schedule_freeze(context);
         }
         let is_due = is_memtable_full(&engine.statistics, context.config.freeze_bytes)
+            || engine.get_active_log_bytes() >= context.config.freeze_bytes
             || engine.statistics.needs_freeze
             || self
                 .freeze_deadline

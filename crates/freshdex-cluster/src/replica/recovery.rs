@@ -6,7 +6,7 @@ use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
-use freshdex_wal::{Epoch, LogPosition, Versioned, read_log};
+use freshdex_wal::{Epoch, LogPosition, Versioned, list_log_objects, read_listed_log};
 use futures::FutureExt;
 
 use super::engine::Engine;
@@ -140,9 +140,9 @@ pub(super) async fn take_over_shard(
 
     let directory = key.to_wal_directory();
     let epoch_ends = &manifest.value.epoch_ends;
+    let account = host.open_allocation_account(key.index_id).await?;
     let mut needs_repair_marker = false;
     let replay_log = async {
-        let read = read_log(store, &directory, position.replay_point, epoch, epoch_ends);
         let open = async {
             match is_open {
                 true => Ok(None),
@@ -152,7 +152,13 @@ pub(super) async fn take_over_shard(
             }
         };
         let verify = async {
-            let content = read.await;
+            let start = position.replay_point;
+            let objects = list_log_objects(store, &directory, start).await;
+            // The segments, and the batches that are decoded from them.
+            let log_bytes: u64 = objects.iter().map(|(_, size_bytes)| size_bytes).sum();
+            let charge = account.charge_bytes(2 * log_bytes);
+            let content =
+                read_listed_log(store, &directory, &objects, start, epoch, epoch_ends).await;
             if content.is_err() {
                 needs_repair_marker = is_log_partly_lost(
                     store,
@@ -177,10 +183,10 @@ pub(super) async fn take_over_shard(
                 }
                 check_repair_marker(&content)?;
             }
-            Ok::<_, Error>(content)
+            Ok::<_, Error>((content, charge))
         };
         // The log is verified also if the table cannot be opened, because its repair may begin before the next attempt.
-        let (mut content, storage) = futures::try_join!(verify, open.map(Ok))?;
+        let ((mut content, _charge), storage) = futures::try_join!(verify, open.map(Ok))?;
         let storage = storage?;
         if content.has_later_epoch {
             return Ok(None);

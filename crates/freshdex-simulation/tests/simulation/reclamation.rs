@@ -8,6 +8,7 @@ use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::ShardOperations;
 use freshdex_simulation::cluster::{Cluster, create_node_config};
 use freshdex_simulation::runner::run_simulation;
+use freshdex_simulation::store::{ObjectKind, StoreFault};
 use tokio::time::sleep;
 
 use crate::{SECOND, assert_seeds_pass};
@@ -165,6 +166,48 @@ fn long_flush_interval_does_not_delay_the_purge() {
             create_dead_values(&cluster).await?;
             sleep(330 * SECOND).await;
             check_absence(&cluster, "secret")
+        })
+    });
+}
+
+#[test]
+fn writes_that_change_no_row_cause_flushes_and_backpressure() {
+    const FREEZE_BYTES: usize = 1 << 20;
+    let config = NodeConfig {
+        freeze_bytes: FREEZE_BYTES as u64,
+        freeze_interval: 3600 * SECOND,
+        ..create_node_config()
+    };
+    let source = format!(r#"{{"html": "{}"}}"#, "x".repeat(FREEZE_BYTES / 8));
+    let body = br#"{"settings": {"number_of_shards": 1}, "mappings": {"dynamic": false}}"#;
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, config.clone(), 1);
+            cluster.wait_until_green().await?;
+            let definition = parse_index_definition("pages", body)?;
+            let creation = (cluster.choose_gateway().await)
+                .call_node(|node| async move { node.create_index(definition).await });
+            creation.await.context("the gateway was killed")??;
+            let (are_flushes_blocked, max_memtable_count) = [(false, 2), (true, 14)][seed as usize];
+            cluster.store.add_rule(3600 * SECOND, move |request| {
+                let is_manifest = request.object_kind == ObjectKind::Manifest;
+                (is_manifest && are_flushes_blocked).then_some(StoreFault::Hold)
+            });
+            for _ in 0..8 * 20 {
+                match write_rows(&cluster, OperationKind::Create, "kept", 1, &source).await {
+                    Err(_) if are_flushes_blocked => break,
+                    result => result?,
+                }
+            }
+            sleep(5 * SECOND).await;
+            let mut segments = cluster.store.list_objects();
+            segments.retain(|path, _| path.contains("/wal/"));
+            let log_bytes: usize = segments.values().map(|segment| segment.len()).sum();
+            ensure!(
+                log_bytes <= max_memtable_count * FREEZE_BYTES,
+                "the log has {log_bytes} bytes with freeze_bytes {FREEZE_BYTES}"
+            );
+            Ok(())
         })
     });
 }

@@ -80,7 +80,8 @@ pub struct NodeArgs {
     #[arg(long, env = "FRESHDEX_DUPLICATE_WAL_PUTS")]
     duplicate_wal_puts: bool,
 
-    /// Flush a shard's memtables at this size. A shard holds up to twelve times as much while flushes are slow
+    /// Flush a shard's memtables when they or their WAL have this size. A shard holds up to twelve times as much while
+    /// flushes are slow
     #[arg(long, env = "FRESHDEX_MEMTABLE_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(1..=1024))]
     #[arg(default_value_t = (NodeConfig::default().freeze_bytes >> 20) as u32)]
     memtable_mib: u32,

@@ -122,3 +122,21 @@ async fn index_that_exhausts_the_memory_is_quarantined_until_there_is_more() -> 
     })
     .await
 }
+
+#[tokio::test]
+async fn index_whose_log_exhausts_the_memory_is_quarantined() -> Result<()> {
+    let (_directory, options) = create_options(1, &["--flush-interval=1h", "--memtable-mib=1024"])?;
+    let mut cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0].clone();
+    let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"dynamic": false}});
+    client.send_request(Method::PUT, "/large", body).await?;
+    create_index(client).await?;
+    write_documents(client, 0..10, 0).await?;
+    let source = json!({"html": "x".repeat(4 << 20)});
+    let item = format!("{}\n{source}\n", json!({"create": {"_id": "1"}}));
+    for _ in 0..MEMORY_MIB / 3 {
+        client.post_json("/large/_bulk", item.clone()).await?;
+    }
+    cluster.kill_nodes(&[0], CacheFault::Intact).await?;
+    restart_until_quarantined(&cluster).await.map(drop)
+}
