@@ -1,9 +1,15 @@
-# Adding thousands of fields causes elections (open)
+# Adding thousands of fields caused elections
 
 **Found by** the catalog tester. The limits tester found it too, with one `PUT _mapping` for 60 indexes.
 
-**Cause.** The coordinator merges mappings on its control loop, in a time that is quadratic in the field count.
+**Cause.** The coordinator merged mappings on its control loop, in a time that was quadratic in the field count. The control threads also encoded and decoded the
+catalog, for the store and for each peer, and it shared a connection with the heartbeats.
 
-**No fix has been tried.**
+**Fix.** Fields are found by hash. That alone still left elections, because 60 wide indexes are large also in linear time. So the size of a catalog no longer occupies a control thread:
+- Merges run on the query pool, in order per index, and again if the definition has changed meanwhile.
+- Catalog objects above 1 MiB are encoded and decoded there too.
+- A state is announced without definitions above 1 MiB. A node requests them on the read lane, where replies are sent in parts. This needs cluster version 3.
 
-**Test.** `test_large_mapping_change_causes_no_election`.
+**Test.** `large_mapping_change_causes_no_election`, which reached term 5 with only the first step.
+
+**Cost.** A large change takes one more round trip, and a mapping change waits for the query pool.

@@ -1,9 +1,12 @@
-# Changes of mappings and aliases wait while a split loads (open)
+# Changes of mappings and aliases waited while a split loaded
 
 **Found by** the catalog tester. A new field got no answer until the children had loaded, and failed after 20 s.
 
-**Cause.** The change also applies to the hidden successor, and `are_former_owners_fenced` waits for its owners, which are not active before the switch.
+**Cause.** The change also applies to the hidden successor, and the reply waited until its former owners were fenced. Its owners are not active before the switch.
 
-**No fix has been tried.**
+**Fix.** The reply waits only for visible indexes. No gateway sends a write to a hidden successor, and the switch gives it a new version.
 
-**Test.** `known_issue_mapping_change_waits_while_a_split_loads`.
+**Test.** `mapping_and_alias_changes_do_not_wait_for_a_split`, whose mapping change was an expected failure before. Its first draft also expected a prompt write
+afterwards, but the test's fault delays the parents' last flush, for which writes do wait.
+
+**Cost.** None.

@@ -222,14 +222,18 @@ async fn resolve_state(
     Ok(Arc::new(state))
 }
 
-async fn read_named_object<T: Record + Default>(store: &Store, path: Option<String>) -> Result<T> {
+async fn read_named_object<T: Record + Default + Send + 'static>(
+    store: &Store,
+    path: Option<String>,
+) -> Result<T> {
     let Some(path) = path else {
         return Ok(T::default());
     };
-    let object = store.get_record(&path).await?;
-    object
-        .map(|object| object.value)
-        .ok_or_else(|| create_missing_error(&path))
+    let object = store.get_object(&path, 0).await;
+    let content = object.ok_or_else(|| create_missing_error(&path))?.value;
+    store
+        .run_codec(content.len(), move || T::decode_record(&path, &content))
+        .await
 }
 
 /// Fails if the store has data of an index that was created after `state`, whose id would be assigned again.
@@ -347,9 +351,18 @@ async fn write_objects(
     state_path: Option<String>,
     catalog_path: Option<String>,
 ) {
+    let mut catalog_object = None;
+    if let Some(path) = catalog_path {
+        let catalog = StoredCatalog::from(state);
+        let encode = move || catalog.encode_record();
+        let content = store
+            .run_codec(state.estimate_definition_bytes(), encode)
+            .await;
+        catalog_object = Some((path, content));
+    }
     let objects = [
         state_path.map(|path| (path, StoredState::from(state).encode_record())),
-        catalog_path.map(|path| (path, StoredCatalog::from(state).encode_record())),
+        catalog_object,
     ];
     let puts = objects
         .iter()

@@ -145,6 +145,14 @@ impl ClusterState {
         ClusterVersion(self.cluster_version)
     }
 
+    /// Returns about the encoded size of all definitions. A schema takes up to twice as much as its mapping.
+    pub(crate) fn estimate_definition_bytes(&self) -> usize {
+        let definitions = self.indexes.values().map(|state| &state.index.definition);
+        definitions
+            .map(|definition| 3 * definition.mappings_json.len())
+            .sum()
+    }
+
     /// Returns the ids of all indexes so far. Each one that is not in `indexes` is permanently deleted or split.
     pub(crate) fn get_assigned_index_ids(&self) -> Range<IndexId> {
         let first_id = u64::from(self.incarnation) * INDEX_IDS_PER_INCARNATION;

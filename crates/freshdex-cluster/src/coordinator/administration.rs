@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::progress::IndexProgress;
+use super::state_updates::StateUpdate;
 use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
 use crate::catalog::{IndexState, Placement, Split};
 use crate::rpc::{Context, Request, RequestKind};
@@ -46,6 +47,10 @@ pub(crate) enum Administration {
     GetStatus,
     /// From cluster version 3 on.
     ListMembers,
+    /// From cluster version 3 on.
+    GetStateUpdate {
+        known_revision: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,12 +62,20 @@ pub(crate) enum AdministrationReply {
     Conflict,
     Done,
     Members(MemberList),
+    StateUpdate(Box<StateUpdate>),
 }
 
 impl Request for Administration {
     const KIND: RequestKind = RequestKind::Administration;
     type Reply = AdministrationReply;
     type Server = CoordinatorHost;
+
+    fn estimate_reply_bytes(reply: &AdministrationReply) -> usize {
+        match reply {
+            AdministrationReply::StateUpdate(update) => update.estimate_size_bytes(),
+            _ => 0,
+        }
+    }
 
     async fn handle_request(self, host: &Arc<CoordinatorHost>) -> Result<AdministrationReply> {
         let (reply, receiver) = oneshot::channel();
@@ -96,7 +109,8 @@ impl Coordinator {
         sender: oneshot::Sender<Result<AdministrationReply>>,
     ) {
         let get_version = |index: &IndexState| (index.index.id, index.index.definition.version);
-        let mut old_versions: Vec<_> = self.state.indexes.values().map(get_version).collect();
+        // No write is sent to the hidden successor of a split, so it has no former owner to fence.
+        let mut old_versions: Vec<_> = self.state.list_visible_indexes().map(get_version).collect();
         // A repeated change alters nothing, and must wait like the first one.
         let named_index_ids: Vec<_> = match &request {
             Administration::ReplaceDefinition { expected, .. } => vec![expected.id],
@@ -142,6 +156,15 @@ impl Coordinator {
                 expected,
                 definition,
             } => self.change_definition(context, &expected, &definition),
+            Administration::ChangeCatalog {
+                change:
+                    change @ (CatalogChange::AddNewFields { .. } | CatalogChange::MergeMappings { .. }),
+                token,
+            } => return self.enqueue_mapping_merge(change, token, sender),
+            Administration::GetStateUpdate { known_revision } => {
+                let update = Box::new(self.state_sender.create_update(known_revision));
+                return drop(sender.send(Ok(AdministrationReply::StateUpdate(update))));
+            }
             Administration::ChangeCatalog { change, token } => self
                 .change_catalog(change, token)
                 .map(|()| AdministrationReply::Done),
@@ -153,18 +176,27 @@ impl Coordinator {
                 Ok(AdministrationReply::Done)
             }
         };
-        self.state.revision += 1;
-        self.last_planning_time = Time::ZERO;
         old_versions.retain(|&(index_id, version)| {
             named_index_ids.contains(&index_id)
                 || self.state.find_definition_version(index_id) != Some(version)
         });
+        let changed_index_ids = old_versions.iter().map(|(index_id, _)| *index_id).collect();
+        self.defer_reply(context, changed_index_ids, reply, sender);
+    }
+
+    /// Commits the changes of the state, and then sends `reply`.
+    pub(super) fn defer_reply(
+        &mut self,
+        context: &mut Context,
+        changed_index_ids: Vec<IndexId>,
+        reply: Result<AdministrationReply>,
+        sender: oneshot::Sender<Result<AdministrationReply>>,
+    ) {
+        self.state.revision += 1;
+        self.last_planning_time = Time::ZERO;
         self.deferred_replies.push(DeferredReply {
             revision: self.state.revision,
-            changed_index_ids: old_versions
-                .into_iter()
-                .map(|(index_id, _)| index_id)
-                .collect(),
+            changed_index_ids,
             fencing_deadline: context.now + context.config.write_timeout * 2,
             reply,
             sender,

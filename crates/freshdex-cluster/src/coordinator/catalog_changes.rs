@@ -1,4 +1,4 @@
-//! Applies changes of mappings, aliases and templates. Each is validated completely before the state changes.
+//! Applies changes of aliases and templates. Each is validated completely before the state changes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,25 +18,9 @@ impl Coordinator {
             return Ok(());
         }
         match change {
-            CatalogChange::AddNewFields {
-                index_id,
-                documents,
-            } => {
-                if let Some(index) = self
-                    .state
-                    .indexes
-                    .get(&index_id)
-                    .map(|state| state.index.clone())
-                {
-                    self.update_definition(&index, index.definition.add_new_fields(&documents)?);
-                }
-                // A repetition has no effect.
-                return Ok(());
+            CatalogChange::AddNewFields { .. } | CatalogChange::MergeMappings { .. } => {
+                unreachable!("mappings are merged outside the control loop")
             }
-            CatalogChange::MergeMappings {
-                index_names,
-                mappings_json,
-            } => self.merge_mappings(&index_names, &mappings_json)?,
             CatalogChange::UpdateAliases(actions) => self.update_aliases(&actions)?,
             CatalogChange::PutTemplate {
                 template,
@@ -50,19 +34,20 @@ impl Coordinator {
                     Arc::new(self.state.templates.delete_templates(kind, &pattern)?);
             }
         }
+        self.record_change_token(token);
+        Ok(())
+    }
+
+    pub(super) fn record_change_token(&mut self, token: u64) {
         self.state.change_tokens.push_front(token);
         self.state.change_tokens.truncate(MAX_TOKEN_COUNT);
         self.state.catalog_version += 1;
-        Ok(())
     }
 
     /// Returns the indexes that `change` addresses, whether or not it alters them.
     pub(super) fn list_addressed_indexes(&self, change: &CatalogChange) -> Vec<IndexId> {
         let find_id = |name: &String| Some(self.state.find_index(name)?.index.id);
         match change {
-            CatalogChange::MergeMappings { index_names, .. } => {
-                index_names.iter().filter_map(find_id).collect()
-            }
             CatalogChange::UpdateAliases(actions) => {
                 let table = self.create_alias_table();
                 let matches = actions
@@ -75,26 +60,8 @@ impl Coordinator {
         }
     }
 
-    fn find_named_index(&self, name: &str) -> Result<Index> {
+    pub(super) fn find_named_index(&self, name: &str) -> Result<Index> {
         resolve_name(self.state.list_named_indexes(), name, Access::Read).cloned()
-    }
-
-    fn update_definition(&mut self, index: &Index, definition: IndexDefinition) {
-        if definition != *index.definition {
-            self.replace_definition(index.id, definition);
-        }
-    }
-
-    fn merge_mappings(&mut self, index_names: &[String], mappings_json: &str) -> Result<()> {
-        let mut updates = Vec::new();
-        for name in index_names {
-            let index = self.find_named_index(name)?;
-            updates.push((index.definition.merge_mappings(mappings_json)?, index));
-        }
-        for (definition, index) in updates {
-            self.update_definition(&index, definition);
-        }
-        Ok(())
     }
 
     fn create_alias_table(&self) -> AliasTable {

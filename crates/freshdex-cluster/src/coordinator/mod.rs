@@ -16,6 +16,7 @@ mod host;
 mod index_publications;
 mod lease;
 mod losses;
+mod mapping_merges;
 mod membership;
 mod message;
 mod placement;
@@ -52,6 +53,7 @@ use self::exclusions::Exclusions;
 use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
+use self::mapping_merges::MappingMerge;
 use self::membership::Membership;
 use self::message::ViewRequest;
 pub(crate) use self::message::{CoordinationMessage, NodeCondition, Publication, Report};
@@ -62,6 +64,7 @@ use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
 use self::results::ResultRelay;
 use self::split::SplitTimers;
+pub(crate) use self::state_updates::StateReceiver;
 use self::state_updates::StateSender;
 use self::view::Routing;
 use crate::catalog::{ClusterState, NodeDescriptor, NodeId, Placement, ShardKey};
@@ -108,6 +111,7 @@ pub(crate) struct Coordinator {
     confirmation: Confirmation,
     publisher: Publisher,
     result_relay: ResultRelay,
+    mapping_merges: Vec<MappingMerge>,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
     split_timers: SplitTimers,
@@ -196,6 +200,7 @@ impl Coordinator {
             confirmation: Confirmation::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
+            mapping_merges: Vec::new(),
             deferred_replies: Vec::new(),
             split_timers: SplitTimers::new(),
             state,
@@ -300,6 +305,7 @@ impl Coordinator {
     }
 
     fn poll_coordinator(&mut self, context: &mut Context) {
+        self.poll_mapping_merges(context);
         if context.get_elapsed(self.last_planning_time) >= PLANNING_INTERVAL
             && self.membership.is_informed(context.now)
         {

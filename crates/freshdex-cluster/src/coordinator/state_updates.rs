@@ -1,6 +1,7 @@
 //! Sends durable states to the nodes, without the definitions and templates that they already have.
 //!
-//! A catalog can have many megabytes, and a state shares its connection with heartbeats and publications.
+//! A catalog can have many megabytes, and a state shares its connection with heartbeats and publications. So a node
+//! requests large definitions with a call, whose reply is encoded and decoded outside the control loops.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,12 +9,17 @@ use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
-use freshdex_runtime::Time;
+use freshdex_runtime::{Executor, TaskHandle, Time};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::CoordinationMessage;
+use super::administration::{Administration, AdministrationReply};
+use super::{CoordinationMessage, CoordinatorEvent, CoordinatorHost};
 use crate::catalog::{ClusterState, IndexState, NodeId, Placement, Split};
-use crate::rpc::Context;
+use crate::rpc::{Alternative, Context};
+
+/// Larger definitions are sent only on request.
+const MAX_ANNOUNCED_BYTES: usize = 1 << 20;
 
 /// A state is sent again only once a link of this rate has had the time to deliver the last copy.
 const MIN_BYTES_PER_SECOND: f64 = 1_000_000.0;
@@ -29,8 +35,12 @@ pub(crate) struct StateUpdate {
 }
 
 impl StateUpdate {
+    pub(super) fn estimate_size_bytes(&self) -> usize {
+        self.state.estimate_definition_bytes()
+    }
+
     /// Returns `None` if `known` lacks an omitted part, or is not older than the update.
-    pub(crate) fn complete_state(&self, known: &ClusterState) -> Option<ClusterState> {
+    fn complete_state(&self, known: &ClusterState) -> Option<ClusterState> {
         if known.catalog_version < self.min_catalog_version || known.revision >= self.state.revision
         {
             return None;
@@ -48,6 +58,54 @@ impl StateUpdate {
             state.indexes.insert(*index_id, index);
         }
         Some(state)
+    }
+}
+
+/// Completes the updates that a node receives.
+pub(crate) struct StateReceiver {
+    host: Arc<CoordinatorHost>,
+    request: Option<(TaskHandle, oneshot::Receiver<Box<StateUpdate>>)>,
+}
+
+impl StateReceiver {
+    pub(crate) fn new(host: Arc<CoordinatorHost>) -> Self {
+        Self {
+            host,
+            request: None,
+        }
+    }
+
+    /// Returns the state of `update`, or asks its sender for the parts that this node lacks.
+    pub(crate) fn receive_update(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        update: &StateUpdate,
+    ) -> Option<ClusterState> {
+        let known_revision = context.state.revision;
+        let state = update.complete_state(&context.state);
+        if state.is_none() && known_revision < update.state.revision && self.request.is_none() {
+            let (host, endpoint) = (self.host.clone(), context.endpoint.clone());
+            let (sender, receiver) = oneshot::channel();
+            let task = context.runtime.spawn(Executor::Request, async move {
+                let request = Administration::GetStateUpdate { known_revision };
+                let call = endpoint.call_node(&host, from, request, Alternative::None);
+                if let Ok(AdministrationReply::StateUpdate(update)) = call.await {
+                    drop(sender.send(update));
+                    host.send_event(CoordinatorEvent::Wake);
+                }
+            });
+            self.request = Some((task, receiver));
+        }
+        state
+    }
+
+    pub(crate) fn take_requested_state(&mut self, context: &Context) -> Option<ClusterState> {
+        let result = self.request.as_mut()?.1.try_recv();
+        if !matches!(result, Err(TryRecvError::Empty)) {
+            self.request = None;
+        }
+        result.ok()?.complete_state(&context.state)
     }
 }
 
@@ -125,8 +183,13 @@ impl StateSender {
         receivers: impl IntoIterator<Item = NodeId>,
         known_revision: u64,
     ) {
-        let update = (self.state.get_cluster_version() >= ClusterVersion::V3)
-            .then(|| Arc::new(self.create_update(known_revision)));
+        let update = (self.state.get_cluster_version() >= ClusterVersion::V3).then(|| {
+            let update = self.create_update(known_revision);
+            Arc::new(match update.estimate_size_bytes() > MAX_ANNOUNCED_BYTES {
+                true => self.create_update(self.state.revision),
+                false => update,
+            })
+        });
         let create_message = |is_local: bool| match &update {
             Some(update) if !is_local => CoordinationMessage::StateUpdate(update.clone()),
             _ => CoordinationMessage::State(self.state.clone()),
@@ -141,7 +204,7 @@ impl StateSender {
         }
     }
 
-    fn create_update(&self, known_revision: u64) -> StateUpdate {
+    pub(super) fn create_update(&self, known_revision: u64) -> StateUpdate {
         let is_known = |part| self.changes[&part].revision <= known_revision;
         let mut state = ClusterState::clone(&self.state);
         let unchanged = (state.indexes)

@@ -13,7 +13,9 @@ use tokio::sync::{mpsc, oneshot};
 use super::message::ControlMessage;
 use crate::catalog::{ClusterState, NodeId, check_cluster_version};
 use crate::coordinator::heartbeat::Heartbeat;
-use crate::coordinator::{Candidate, CoordinationMessage, CoordinatorEvent, CoordinatorHost};
+use crate::coordinator::{
+    Candidate, CoordinationMessage, CoordinatorEvent, CoordinatorHost, StateReceiver,
+};
 use crate::gateway::Gateway;
 use crate::gateway::write::WriteDispatcher;
 use crate::replica::{AddressedEvent, ReplicaHost, ReplicaSet};
@@ -51,6 +53,7 @@ pub(super) struct ControlLoop {
     context: Context,
     candidate: Candidate,
     heartbeat: Heartbeat,
+    state_receiver: StateReceiver,
     writes: WriteDispatcher,
     replicas: ReplicaSet,
     drain_waiters: Vec<oneshot::Sender<()>>,
@@ -68,6 +71,7 @@ impl ControlLoop {
             candidate: Candidate::new(coordinator.clone(), &context, predecessor_ids),
             context,
             heartbeat: Heartbeat::new(coordinator.clone()),
+            state_receiver: StateReceiver::new(coordinator.clone()),
             writes: WriteDispatcher::new(gateway),
             replicas: ReplicaSet::new(replicas),
             drain_waiters: Vec::new(),
@@ -124,6 +128,9 @@ impl ControlLoop {
     }
 
     fn poll_components(&mut self) -> Result<()> {
+        if let Some(state) = self.state_receiver.take_requested_state(&self.context) {
+            self.adopt_state(Arc::new(state));
+        }
         let Context { state, config, .. } = &self.context;
         // The version can rise while this node is not a member.
         if state.revision > 0 {
@@ -260,7 +267,7 @@ impl ControlLoop {
             CoordinationMessage::ElectionPong => self.candidate.receive_pong(context, from),
             CoordinationMessage::State(state) => self.adopt_state(state),
             CoordinationMessage::StateUpdate(update) => {
-                if let Some(state) = update.complete_state(&context.state) {
+                if let Some(state) = self.state_receiver.receive_update(context, from, &update) {
                     self.adopt_state(Arc::new(state));
                 }
             }

@@ -10,9 +10,10 @@ use freshdex_simulation::catalog_changes::{is_retryable, write_rows};
 use freshdex_simulation::cluster::{Cluster, NodeHandle};
 use freshdex_simulation::mapping_growth::check_mapping_growth;
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{ObjectKind, StoreFault};
 use futures::future::join_all;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{SECOND, Topology, run_directed};
 
@@ -284,6 +285,43 @@ fn added_field_is_acknowledged_only_after_a_removed_owner_is_fenced() {
         ensure!(
             fixture.sum_counters("failovers").await > 0,
             "the former owner can still log writes with the old mapping"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn mapping_and_alias_changes_do_not_wait_for_a_split() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let (workload, gateway) = (&fixture.workload, &fixture.owner);
+        sleep(10 * SECOND).await;
+        workload.cluster.store.add_rule(40 * SECOND, |request| {
+            (request.object_kind == ObjectKind::Manifest)
+                .then_some(StoreFault::DelayReply(9 * SECOND))
+        });
+        drop(workload.update_settings(gateway, &json!({"number_of_shards": 2})));
+        // The children load for 1 s, and then wait for the last manifest of their parent.
+        sleep([SECOND / 4, SECOND][fixture.seed as usize % 2]).await;
+        let index_name = &workload.index.definition.name;
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![index_name.clone()],
+            mappings_json: json!({"properties": {"added": {"type": "long"}}}).to_string(),
+        };
+        let call = gateway.call_node(|node| async move { node.change_catalog(change).await });
+        let reply = timeout(3 * SECOND, call)
+            .await
+            .context("the mapping change waits")?;
+        reply.context("the node is running")??;
+        timeout(3 * SECOND, move_alias(gateway, index_name))
+            .await
+            .context("the alias change waits")??;
+        sleep(60 * SECOND).await;
+        let lookup = gateway
+            .call_node(|node| async move { node.resolve_index(ALIAS, Access::Read, false).await });
+        let definition = lookup.await.context("the node is running")??.definition;
+        ensure!(
+            definition.shard_count == Some(2) && definition.schema.find_field("added").is_some(),
+            "{definition:?}"
         );
         Ok(())
     });

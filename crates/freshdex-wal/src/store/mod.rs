@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::Result;
-use freshdex_runtime::{Executor, Runtime, Time};
+use freshdex_runtime::{Executor, Pool, Runtime, Time};
 use futures::channel::oneshot;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -176,6 +176,19 @@ impl Store {
     pub fn find_separate_endpoint(&self, path: &str, other_path: &str) -> Option<Self> {
         let index = self.route_path(path);
         (index != self.route_path(other_path)).then(|| self.split_endpoints().swap_remove(index))
+    }
+
+    /// Encodes or decodes an object of about `size_bytes`, without blocking the caller's thread for long.
+    pub async fn run_codec<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        codec: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        const MAX_INLINE_BYTES: usize = 1 << 20;
+        match size_bytes > MAX_INLINE_BYTES {
+            true => self.runtime.run_job(Pool::Query, codec).await,
+            false => codec(),
+        }
     }
 
     pub fn get_counters(&self) -> &StoreCounters {

@@ -9,6 +9,7 @@ mod document_limits;
 mod dynamic_mapping;
 mod faults;
 mod fixture;
+mod large_mappings;
 mod membership;
 mod memory_exhaustion;
 mod overload;

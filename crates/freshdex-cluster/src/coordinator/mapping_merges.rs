@@ -1,0 +1,143 @@
+//! Merges mappings outside the control loop, which a large one would block for longer than the lease.
+//!
+//! The merges of one index run in their order of arrival. One whose index has changed otherwise meanwhile runs again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::service::Index;
+use freshdex_core::{IndexDefinition, Result};
+use freshdex_runtime::Pool;
+use tokio::sync::oneshot;
+
+use super::Coordinator;
+use super::administration::AdministrationReply;
+use super::store_task::StoreTask;
+use crate::rpc::Context;
+
+/// For each index, its next definition if that differs.
+type MergeResult = Result<Vec<Option<IndexDefinition>>>;
+
+pub(super) struct MappingMerge {
+    change: Arc<CatalogChange>,
+    token: u64,
+    sender: oneshot::Sender<Result<AdministrationReply>>,
+    /// The input of `task`.
+    indexes: Vec<Index>,
+    /// `None` while an earlier merge has one of the indexes.
+    task: Option<StoreTask<MergeResult>>,
+}
+
+fn merge_definition(
+    definition: &IndexDefinition,
+    change: &CatalogChange,
+) -> Result<Option<IndexDefinition>> {
+    let merged = match change {
+        CatalogChange::AddNewFields { documents, .. } => definition.add_new_fields(documents)?,
+        CatalogChange::MergeMappings { mappings_json, .. } => {
+            definition.merge_mappings(mappings_json)?
+        }
+        _ => return Ok(None),
+    };
+    Ok((merged != *definition).then_some(merged))
+}
+
+impl Coordinator {
+    pub(super) fn enqueue_mapping_merge(
+        &mut self,
+        change: CatalogChange,
+        token: u64,
+        sender: oneshot::Sender<Result<AdministrationReply>>,
+    ) {
+        self.mapping_merges.push(MappingMerge {
+            indexes: self.list_merged_indexes(&change).unwrap_or_default(),
+            change: Arc::new(change),
+            token,
+            sender,
+            task: None,
+        });
+        self.start_mapping_merges();
+    }
+
+    fn list_merged_indexes(&self, change: &CatalogChange) -> Result<Vec<Index>> {
+        match change {
+            CatalogChange::AddNewFields { index_id, .. } => {
+                let state = self.state.indexes.get(index_id);
+                Ok(Vec::from_iter(state.map(|state| state.index.clone())))
+            }
+            CatalogChange::MergeMappings { index_names, .. } => index_names
+                .iter()
+                .map(|name| self.find_named_index(name))
+                .collect(),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn start_mapping_merges(&mut self) {
+        let mut busy_ids = BTreeSet::new();
+        for mut merge in std::mem::take(&mut self.mapping_merges) {
+            if merge.task.is_none()
+                && !merge
+                    .indexes
+                    .iter()
+                    .any(|index| busy_ids.contains(&index.id))
+            {
+                let indexes = self.list_merged_indexes(&merge.change);
+                merge.indexes = indexes.clone().unwrap_or_default();
+                let change = merge.change.clone();
+                merge.task = Some(StoreTask::spawn(&self.host, |host| async move {
+                    let mut definitions = Vec::new();
+                    for index in indexes? {
+                        let change = change.clone();
+                        let job = move || merge_definition(&index.definition, &change);
+                        definitions.push(host.runtime.run_job(Pool::Query, job).await?);
+                    }
+                    Ok(definitions)
+                }));
+            }
+            busy_ids.extend(merge.indexes.iter().map(|index| index.id));
+            self.mapping_merges.push(merge);
+        }
+    }
+
+    pub(super) fn poll_mapping_merges(&mut self, context: &mut Context) {
+        let mut has_result = false;
+        for mut merge in std::mem::take(&mut self.mapping_merges) {
+            let result = StoreTask::take_result(&mut merge.task);
+            has_result |= result.is_some();
+            let is_current = |index: &Index| {
+                self.state.find_definition_version(index.id) == Some(index.definition.version)
+            };
+            match result.filter(|_| merge.indexes.iter().all(is_current)) {
+                Some(result) => {
+                    let reply = self
+                        .install_mappings(&merge, result)
+                        .map(|()| AdministrationReply::Done);
+                    let index_ids = merge.indexes.iter().map(|index| index.id).collect();
+                    self.defer_reply(context, index_ids, reply, merge.sender);
+                }
+                None => self.mapping_merges.push(merge),
+            }
+        }
+        if has_result {
+            self.start_mapping_merges();
+        }
+    }
+
+    fn install_mappings(&mut self, merge: &MappingMerge, result: MergeResult) -> Result<()> {
+        if self.state.change_tokens.contains(&merge.token) {
+            return Ok(());
+        }
+        for (index, definition) in merge.indexes.iter().zip(result?) {
+            if let Some(definition) = definition {
+                self.replace_definition(index.id, definition);
+            }
+        }
+        // Repeating the new fields of a write has no effect.
+        if matches!(*merge.change, CatalogChange::MergeMappings { .. }) {
+            self.record_change_token(merge.token);
+        }
+        Ok(())
+    }
+}
