@@ -40,7 +40,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} read a corrupt object"
-          action: The node's log names the object. Export the index while a replica serves it and import it into a new one, or import a backup. Never restore single objects.
+          action: The node's log names the object. Put its newest intact version back, as docs/recovery.md describes, and never an older one. Otherwise export the index while a replica serves it, or import a backup.
 
       - alert: FreshdexRequestsFailing
         expr: sum by (class, reason) (rate(freshdex_request_failures_total{reason=~"unavailable|timeout|internal"}[2m])) > 0
