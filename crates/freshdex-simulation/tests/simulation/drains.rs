@@ -167,7 +167,7 @@ fn draining_coordinator_in_a_minority_evicts_no_majority() {
 /// The restart must not lower the cluster size for good, which would make the coordinator a quorum by itself.
 #[test]
 fn coordinator_whose_links_fail_around_a_restart_evicts_no_majority() {
-    run_directed(SEED_COUNT, create_topology(3), async |fixture| {
+    run_directed(2 * SEED_COUNT, create_topology(3), async |fixture| {
         let cluster = &fixture.workload.cluster;
         let coordinator = fixture.find_coordinator();
         let isolated = [coordinator.process.machine];
@@ -179,6 +179,9 @@ fn coordinator_whose_links_fail_around_a_restart_evicts_no_majority() {
         fixture.stop_node(others[1], 5 * SECOND).await?;
         cluster.start_node(others[1]);
         sleep(2 * SECOND).await;
+        if fixture.seed >= SEED_COUNT {
+            fixture.block_challenge_reads(isolated[0], 15 * SECOND);
+        }
         cluster
             .network
             .add_partition(&isolated, &others[1..], LOSS, 15 * SECOND);

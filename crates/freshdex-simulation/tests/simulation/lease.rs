@@ -110,6 +110,18 @@ impl Fixture {
         });
     }
 
+    /// Keeps the coordinator on `machine` from reading a challenge, which would correct a wrong cluster size.
+    pub(crate) fn block_challenge_reads(&self, machine: usize, duration: Duration) {
+        self.workload
+            .cluster
+            .store
+            .add_rule(duration, move |request| {
+                ((request.machine, request.method, request.object_kind)
+                    == (machine, Method::Get, ObjectKind::Other))
+                    .then_some(StoreFault::Fail)
+            });
+    }
+
     pub(crate) fn list_voters(&self) -> Result<Vec<usize>> {
         let objects = self.workload.cluster.store.list_objects();
         let record = decode_object(&objects[LEASE_PATH]);
@@ -176,8 +188,11 @@ fn searches_and_writes_continue_while_every_put_takes_one_and_a_half_seconds() {
 
 #[test]
 fn coordinator_whose_links_fail_one_after_another_evicts_no_majority() {
-    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+    run_directed(2 * SEED_COUNT, THREE_NODES, async |fixture| {
         let coordinator = fixture.find_coordinator();
+        if fixture.seed >= SEED_COUNT {
+            fixture.block_challenge_reads(coordinator.process.machine, 20 * SECOND);
+        }
         for peer in fixture.list_nodes_except(&coordinator) {
             let network = &fixture.workload.cluster.network;
             network.add_partition(
@@ -458,7 +473,9 @@ fn voter_with_an_unresolved_claim_confirms_no_stale_read() {
             cluster
                 .network
                 .add_partition(&voters, &others, LOSS, 6 * SECOND);
-            fixture.block_messages(&others, &[claimant], "State", 6 * SECOND);
+            for message_type in ["State", "LeaseHeartbeat"] {
+                fixture.block_messages(&others, &[claimant], message_type, 6 * SECOND);
+            }
             let writer = cluster
                 .find_node(others[0])
                 .context("the node is running")?;
