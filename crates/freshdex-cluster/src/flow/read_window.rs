@@ -21,6 +21,10 @@ use super::BURST_TOLERANCE;
 const PERMIT_COUNT: usize = 4096;
 const PERMITS_PER_READ: RangeInclusive<u32> = 8..=64;
 
+/// The only node of a cluster sends no messages, and each of its reads first waits for a GET. Its window holds as many
+/// reads as a node accepts pending queries.
+const PERMITS_PER_LOCAL_READ: u32 = 4;
+
 /// A read leaves the window after this long, so that expensive ones cannot keep cheap ones out.
 const MAX_OCCUPANCY: Duration = Duration::from_secs(1);
 
@@ -40,18 +44,17 @@ impl ReadWindow {
         }
     }
 
+    /// `shard_count` is `None` in a cluster of one node.
     pub(crate) async fn run_read<T>(
         &self,
         runtime: &Runtime,
-        shard_count: u32,
+        shard_count: Option<u32>,
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let permit = self
-            .acquire_permits(
-                runtime,
-                shard_count.clamp(*PERMITS_PER_READ.start(), *PERMITS_PER_READ.end()),
-            )
-            .await?;
+        let permit_count = shard_count.map_or(PERMITS_PER_LOCAL_READ, |count| {
+            count.clamp(*PERMITS_PER_READ.start(), *PERMITS_PER_READ.end())
+        });
+        let permit = self.acquire_permits(runtime, permit_count).await?;
         let mut read = pin!(read);
         if let Some(result) = runtime.run_with_timeout(MAX_OCCUPANCY, &mut read).await {
             return result;
@@ -101,7 +104,9 @@ mod tests {
         let send_read = |index: u32| async move {
             runtime.sleep(Duration::from_secs(1) * index / rate).await;
             let start_time = runtime.get_time();
-            let result = window.run_read(runtime, 1, serve_read().map(Ok)).await;
+            let result = window
+                .run_read(runtime, Some(1), serve_read().map(Ok))
+                .await;
             result
                 .inspect_err(|error| assert_eq!(error.kind, ErrorKind::Overloaded))
                 .ok()?;

@@ -133,7 +133,9 @@ impl Gateway {
     ) -> Result<T> {
         self.retry_while_unavailable(|| {
             let read = self.read_with_view(index, &attempt);
-            self.read_window.run_read(&self.runtime, shard_count, read)
+            let has_peers = self.endpoint.state.load().members.len() > 1;
+            self.read_window
+                .run_read(&self.runtime, has_peers.then_some(shard_count), read)
         })
         .await
     }

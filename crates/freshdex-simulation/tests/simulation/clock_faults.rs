@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
@@ -342,5 +343,23 @@ fn known_issue_memory_clone_of_the_coordinator_is_stale_until_the_next_renewal()
             "known issue: a memory clone answers a stale read"
         );
         result
+    });
+}
+
+/// That is the number of reads that wait for a GET of 70 ms at 15,000 a second.
+#[test]
+fn one_get_confirms_a_thousand_reads_of_a_sole_voter() {
+    run_directed(2, create_replicated_topology(1), async |fixture| {
+        let workload = &fixture.workload;
+        workload.cluster.store.add_rule(SECOND, |request| {
+            (request.method == Method::Get && request.object_kind == ObjectKind::Lease)
+                .then_some(StoreFault::DelayReply(300 * MILLISECOND))
+        });
+        let reads = join_all((0..1000).map(|_| workload.send_read(&fixture.owner)));
+        ensure!(
+            timeout(500 * MILLISECOND, reads).await == Ok(vec![true; 1000]),
+            "a read failed or waited for a second GET"
+        );
+        Ok(())
     });
 }
