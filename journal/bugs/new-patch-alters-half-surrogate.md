@@ -6,8 +6,16 @@ another member of the same object was patched.
 **Cause.** A merge parses the object into Rust strings, which cannot hold it, and writes them again.
 
 **Fix.** From semantics version 3 on, a string or an array with such an escape keeps its JSON text in merges, deltas and folds,
-and a patch to another half is no longer a `noop`. It still becomes U+FFFD in a key, in a value that a script changes, and in a request whose dotted keys the gateway nests.
+and a patch to another half is no longer a `noop`.
 
-**Test.** `semantics::patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object`.
+It still became U+FFFD in a nested key, in a document with dotted keys, in a script's `params` and concatenations, and in the `_source` of a search with highlights or `docvalue_fields`.
+A merged key now keeps its JSON text, and the other rewrites mask such halves (`json/surrogates.rs`). A top-level key and a script's text are stored as UTF-8, and get 400.
 
-**Cost.** A merge first searches both objects for `\u`.
+**Rejected.** Comparing keys by their code units: a merge could then write two keys that every parser of a source takes for duplicates.
+
+**Open.** At cluster version 2, a patch and the fold of its delta replace the halves in the patched object. No fix is possible, because replicas of `dd3df4c` apply the same
+operations and must get the same bytes (`known_issue_fold_of_version_2_alters_half_of_a_surrogate_pair`).
+
+**Tests.** `half_of_a_surrogate_pair_is_kept_or_refused`, which failed before the fix, and `semantics::patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object`.
+
+**Cost.** A merge first searches both objects for `\u`. OpenSearch 3.5 accepts the two refused inputs.

@@ -4,7 +4,7 @@
 
 **Cause.** A script's strings are UTF-8, and a changed member is written again from them.
 
-**Fix.** From semantics version 3, the heap keeps the JSON text of such a string and writes that. A string that the script builds from it still has U+FFFD.
+**Fix.** From semantics version 3, the heap keeps the JSON text of such a string and writes that.
 
 **Test.** `copied_string_keeps_half_of_a_surrogate_pair` failed before the fix.
 

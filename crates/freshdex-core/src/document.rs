@@ -11,6 +11,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::json::{
     JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text,
+    mask_surrogates, unmask_surrogates,
 };
 use crate::mapping::METADATA_FIELDS;
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
@@ -126,11 +127,17 @@ pub fn read_rewritten_row(
 
 /// Returns whether nesting the dotted keys of the document `json` would displace a value.
 pub fn has_conflicting_spellings(schema: &Schema, json: &[u8]) -> bool {
-    (decode_text(json).and_then(JsonValue::parse_source)).is_ok_and(|mut document| {
-        expand_mapped_keys(schema, &mut document, ConflictPolicy::Refuse, &mut Vec::new()).is_err()
-// The objects that were combined can have equal unmapped keys.
-|| JsonValue::parse_source(&document.to_string()).is_err()
-    })
+    let Ok(mut document) = decode_text(json).and_then(JsonValue::parse_source) else {
+        return false;
+    };
+    let result = expand_mapped_keys(
+        schema,
+        &mut document,
+        ConflictPolicy::Refuse,
+        &mut Vec::new(),
+    );
+    // The objects that were combined can have equal unmapped keys.
+    result.is_err() || JsonValue::parse_source(&document.to_string()).is_err()
 }
 
 /// Nests the dotted keys of `document` as a write does, unless they conflict. Returns its
@@ -199,7 +206,13 @@ fn read_object(
                 return Err(error);
             }
             *reader = start;
+            let start = reader.clone();
             let mut document = JsonValue::read_value(reader)?;
+            let masked_json = mask_surrogates(reader.get_text_since(&start))
+                .filter(|_| semantics >= SemanticsVersion::V3);
+            if let Some(json) = &masked_json {
+                document = JsonValue::parse_text(json)?;
+            }
             let mut implied_objects = Vec::new();
             if !expand_mapped_keys(
                 schema,
@@ -215,10 +228,14 @@ fn read_object(
                     .map(|path| JsonValue::String(path.into()));
                 encoder.push_implied_objects(&JsonValue::Array(paths.collect()).to_string());
             }
+            let json = match masked_json {
+                Some(_) => unmask_surrogates(&document.to_string()),
+                None => document.to_string(),
+            };
             read_members(
                 schema,
                 semantics,
-                &mut JsonReader::new(&document.to_string()),
+                &mut JsonReader::new(&json),
                 encoder,
                 stores_new_fields,
             )
@@ -266,7 +283,13 @@ fn read_members(
     let mut seen_members: SmallVec<[u64; 16]> = smallvec![0; schema.members.len().div_ceil(64)];
     let mut budget = ValueBudget::new(semantics);
     let mut unmapped_names = SmallVec::<[Cow<'_, str>; 8]>::new();
-    reader.read_object(|reader, name| {
+    reader.read_verbatim_object(|reader, name, name_json| {
+        // The names of members are stored as UTF-8.
+        if let Some(json) = name_json.filter(|_| semantics >= SemanticsVersion::V3) {
+            return Err(Error::invalid_request(format!(
+                "field name [{json:.100}] has half of a surrogate pair"
+            )));
+        }
         let Some(member_id) = schema.find_member(&name) else {
             check_unmapped_name(schema, &name)?;
             read_source_value(reader, |value| {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use self::matcher::{MatchResult, Matcher};
 use crate::Result;
-use crate::json::{JsonValue, write_string};
+use crate::json::{JsonValue, mask_surrogates, unmask_surrogates, write_string};
 use crate::operation::{SemanticsVersion, SourceValue};
 use crate::search::SourceFilter;
 use crate::value::write_source_json;
@@ -95,17 +95,19 @@ impl SourceFilter {
         match (selection, value) {
             (MemberSelection::Excluded, _) => {}
             (MemberSelection::Partial, SourceValue::Json(json)) if json.starts_with(['{', '[']) => {
-                let mut value = match semantics >= SemanticsVersion::V3 {
-                    true => JsonValue::parse_verbatim(json)?,
-                    false => JsonValue::parse_text(json)?,
-                };
+                let masked_json =
+                    mask_surrogates(json).filter(|_| semantics >= SemanticsVersion::V3);
+                let mut value = JsonValue::parse_text(masked_json.as_deref().unwrap_or(json))?;
                 if (self.match_member(name)).filter_value(
                     &mut name.to_owned(),
                     &mut value,
                     meter,
                 )? {
                     write_key(output, name);
-                    value.write_json(output);
+                    match masked_json {
+                        Some(_) => output.extend(unmask_surrogates(&value.to_string()).bytes()),
+                        None => value.write_json(output),
+                    }
                 }
             }
             (MemberSelection::Partial, _) if !self.match_member(name).is_included => {}

@@ -4,7 +4,7 @@
 //! and counts as work.
 
 use std::borrow::Cow;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 
 use bumpalo::Bump;
@@ -45,8 +45,8 @@ pub struct Heap<'a> {
     /// Whether the run has found a dotted key of a mapped object in its row.
     pub has_stored_dotted_key: bool,
     semantics: SemanticsVersion,
-    /// The JSON text of each imported string in which U+FFFD may stand for half of a surrogate pair, by its address.
-    original_texts: BTreeMap<usize, &'a str>,
+    /// The JSON text of each imported string in which U+FFFD may stand for half of a surrogate pair, by its address and length.
+    original_texts: RefCell<BTreeMap<(usize, usize), &'a str>>,
     /// Those texts of the value that is being imported, in their order.
     pending_texts: VecDeque<&'a str>,
 }
@@ -77,7 +77,7 @@ impl<'a> Heap<'a> {
             needs_whole_source: Cell::new(false),
             has_stored_dotted_key: false,
             semantics,
-            original_texts: BTreeMap::new(),
+            original_texts: RefCell::default(),
             pending_texts: VecDeque::new(),
         }
     }
@@ -121,7 +121,33 @@ impl<'a> Heap<'a> {
 
     pub fn create_string(&self, parts: &[&str]) -> ScriptResult<Value<'a>> {
         self.count_work(parts.iter().map(|part| part.len()).sum())?;
-        Ok(Value::String(self.arena.alloc_str(&parts.concat())))
+        let text = &*self.arena.alloc_str(&parts.concat());
+        if parts
+            .iter()
+            .any(|part| self.find_original_text(part).is_some())
+        {
+            let mut json = String::from('"');
+            for part in parts {
+                let mut quoted = Vec::new();
+                self.write_text(&mut quoted, part);
+                json += &String::from_utf8_lossy(&quoted[1..quoted.len() - 1]);
+            }
+            self.count_work(json.len())?;
+            self.record_original_text(text, self.arena.alloc_str(&(json + "\"")));
+        }
+        Ok(Value::String(text))
+    }
+
+    fn record_original_text(&self, text: &'a str, json: &'a str) {
+        (self.original_texts.borrow_mut()).insert((text.as_ptr().addr(), text.len()), json);
+    }
+
+    fn find_original_text(&self, text: &str) -> Option<&'a str> {
+        (self
+            .original_texts
+            .borrow()
+            .get(&(text.as_ptr().addr(), text.len())))
+        .copied()
     }
 
     pub fn create_list(&mut self, content: Vec<Value<'a>>, origin: Origin) -> Value<'a> {
@@ -193,17 +219,13 @@ impl<'a> Heap<'a> {
             .pending_texts
             .pop_front_if(|_| text.contains(char::REPLACEMENT_CHARACTER))
         {
-            self.original_texts.insert(text.as_ptr().addr(), json);
+            self.record_original_text(text, json);
         }
         text
     }
 
     fn write_text(&self, output: &mut Vec<u8>, text: &str) {
-        match self
-            .original_texts
-            .get(&text.as_ptr().addr())
-            .filter(|_| !text.is_empty())
-        {
+        match self.find_original_text(text) {
             Some(json) => output.extend_from_slice(json.as_bytes()),
             None => write_string(output, text),
         }

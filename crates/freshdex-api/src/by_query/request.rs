@@ -1,7 +1,7 @@
 //! Parses the body and the URL parameters of a change by query.
 
 use freshdex_core::Error;
-use freshdex_core::json::JsonValue;
+use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::Index;
@@ -52,7 +52,7 @@ impl ChangeByQuery {
             rows_per_second: None,
             parameters: parameters.clone(),
         };
-        let body = parse_optional_object(body)?;
+        let (body, body_json) = (parse_optional_object(body)?, decode_text(body)?);
         let mut search_members = Vec::new();
         for (key, value) in body.expect_object("request body")? {
             match key {
@@ -60,7 +60,9 @@ impl ChangeByQuery {
                     return Err(value.create_type_error(key, "an object").into());
                 }
                 "query" | "slice" | "sort" => search_members.push((key.into(), value.clone())),
-                "script" if !is_delete => change.script = Some(InlineScript::parse_value(value)?),
+                "script" if !is_delete => {
+                    change.script = Some(InlineScript::parse_member(value, body_json)?)
+                }
                 "_source" if is_delete && value.expect_boolean(key) == Ok(false) => {}
                 "conflicts" | "max_docs" | "size" => change.set_option(key, value)?,
                 _ => return Err(create_unsupported_error(key, "a change by query").into()),

@@ -161,7 +161,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
                 (Ok(Some(document)), Some(definition)) if filters_locally => {
                     let source = output.parse_source(&document.source_json)?;
                     output.push_source(&filter_source(
-                        &source,
+                        &document.source_json,
                         entry.filter.as_ref().unwrap_or(&url_filter),
                     )?);
                     let select_fields =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshdex_core::date::DateFormat;
-use freshdex_core::json::JsonValue;
+use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::schema::{Field, FieldKind, MemberId};
 use freshdex_core::search::{Document, SourceFilter};
@@ -293,7 +293,7 @@ impl FieldSelection {
             return Ok(());
         }
         let source = output.parse_source(&document.source_json)?;
-        output.push_source(&filter_source(&source, &self.source_filter)?);
+        output.push_source(&filter_source(&document.source_json, &self.source_filter)?);
         let values = self.extract_values(schema, &source);
         if let Some(highlighter) = &self.highlighter {
             highlighter.write_highlight(output, schema, &values)?;
@@ -441,20 +441,16 @@ fn write_values(output: &mut JsonBuffer, field: &Field, form: &Form, scalars: &m
     }
 }
 
-/// Returns the JSON text of the part of `source` that `filter` keeps. It is empty if that is disabled.
-pub fn filter_source(source: &JsonValue<'_>, filter: &SourceFilter) -> Result<Vec<u8>> {
+/// Returns the JSON text of the part of `source_json` that `filter` keeps. It is empty if that is disabled.
+pub fn filter_source(source_json: &[u8], filter: &SourceFilter) -> Result<Vec<u8>> {
     if filter.is_disabled {
         return Ok(Vec::new());
     }
     let mut filtered = vec![b'{'];
-    for (name, value) in source.expect_object("_source")? {
-        filter.write_member(
-            &mut filtered,
-            name,
-            filter.select_member(name),
-            SourceValue::Json(&value.to_string()),
-        )?;
-    }
+    JsonReader::new(decode_text(source_json)?).read_object(|reader, name| {
+        let value = SourceValue::Json(reader.read_value_text()?);
+        filter.write_member(&mut filtered, &name, filter.select_member(&name), value)
+    })?;
     filtered.push(b'}');
     Ok(filtered)
 }

@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, LazyLock};
 
-use freshdex_core::Schema;
-use freshdex_core::json::JsonValue;
+use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::SemanticsVersion;
+use freshdex_core::{Error, Schema};
 use freshdex_script::{Script, ScriptCall};
 use quick_cache::sync::Cache;
 
@@ -49,6 +49,42 @@ impl InlineScript {
             script,
             params_json: params_json.unwrap_or_else(|| "{}".to_owned()),
         })
+    }
+
+    /// Like [`Self::parse_value`], for the `script` of the request body `body_json`. Its `params` keep each half of a
+    /// surrogate pair, which `value` has lost.
+    pub fn parse_member(value: &JsonValue<'_>, body_json: &str) -> Result<Self, ApiError> {
+        let mut script = Self::parse_value(value)?;
+        if !body_json.contains(r"\u") {
+            return Ok(script);
+        }
+        JsonReader::new(body_json).read_object(|reader, name| {
+            if name != "script" {
+                return reader.read_value_text().map(drop);
+            }
+            match reader.peek_byte() {
+                Some(b'{') => {
+                    reader.read_object(|reader, key| script.keep_surrogates(reader, &key))
+                }
+                _ => script.keep_surrogates(reader, "source"),
+            }
+        })?;
+        Ok(script)
+    }
+
+    /// Reads the member `key` of the script.
+    fn keep_surrogates(&mut self, reader: &mut JsonReader<'_>, key: &str) -> Result<(), Error> {
+        let start = reader.clone();
+        let json = reader.read_value_text()?;
+        if reader.has_unpaired_surrogate_since(&start) {
+            if key != "params" {
+                return Err(Error::invalid_request(format!(
+                    "[{key}] of the script has half of a surrogate pair; pass that string in [params]"
+                )));
+            }
+            self.params_json = json.to_owned();
+        }
+        Ok(())
     }
 
     /// Returns whether the script may add a field to a dynamic mapping.

@@ -133,7 +133,7 @@ pub(super) fn encode_update(
             .encode_upsert(schema, semantics, encoder)
             .map_err(SourceError::from_invalid_document)?;
         if let Some(value) = &options.script {
-            script = encode_script(schema, semantics, value, &options)?;
+            script = encode_script(schema, semantics, value, source, &options)?;
         }
         Ok::<(), SourceError>(())
     })?;
@@ -195,9 +195,10 @@ fn encode_script(
     schema: &Schema,
     semantics: SemanticsVersion,
     value: &JsonValue<'_>,
+    body_json: &str,
     options: &UpdateOptions<'_>,
 ) -> Result<Vec<u8>, SourceError> {
-    let script = InlineScript::parse_value(value)
+    let script = InlineScript::parse_member(value, body_json)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
     if options.form == UpdateForm::Mapped && script.may_add_field(schema, semantics) {
         let error = Error::new(ErrorKind::UnmappedField, "the script may add a field");

@@ -138,18 +138,38 @@ impl<'a> JsonReader<'a> {
         &mut self,
         mut read_value: impl FnMut(&mut Self, Cow<'a, str>) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.read_verbatim_object(|reader, key, _| read_value(reader, key))
+    }
+
+    /// Like [`Self::read_object`]. `read_value` also receives the JSON text of a key that has an unpaired surrogate.
+    #[inline]
+    pub fn read_verbatim_object<E: From<JsonError>>(
+        &mut self,
+        mut read_value: impl FnMut(&mut Self, Cow<'a, str>, Option<&'a str>) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.expect_byte(b'{', "an object")?;
         if self.consume_byte(b'}') {
             return Ok(());
         }
         loop {
+            let start = self.offset;
             let key = self.read_string()?;
+            let key_json = (self.unpaired_surrogate_end > start)
+                .then(|| self.text[start..self.offset].trim_ascii_start());
             self.expect_byte(b':', "':'")?;
-            read_value(self, key)?;
+            read_value(self, key, key_json)?;
             if !self.consume_byte(b',') {
                 return Ok(self.expect_byte(b'}', "',' or '}'")?);
             }
         }
+    }
+
+    /// Reads any value, and returns its text.
+    pub fn read_value_text(&mut self) -> crate::Result<&'a str> {
+        self.peek_byte();
+        let start = self.clone();
+        super::JsonValue::read_value(self)?;
+        Ok(self.get_text_since(&start))
     }
 
     /// Reads an array. `read_element` must consume one value.

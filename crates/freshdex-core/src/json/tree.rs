@@ -28,55 +28,36 @@ pub enum JsonValue<'a> {
 impl<'a> JsonValue<'a> {
     /// Parses exactly one value. Duplicate keys and nesting beyond [`MAX_NESTING_DEPTH`] are errors.
     pub fn parse_text(text: &'a str) -> Result<Self> {
-        Self::parse_with_limit::<MAX_NESTING_DEPTH, false>(text)
+        Self::parse_with_limit::<MAX_NESTING_DEPTH>(text)
     }
 
     /// Like [`Self::parse_text`], for a document or an update body. The nesting limit applies to each member of the document.
     pub fn parse_source(text: &'a str) -> Result<Self> {
-        Self::parse_with_limit::<{ MAX_NESTING_DEPTH + 2 }, false>(text)
+        Self::parse_with_limit::<{ MAX_NESTING_DEPTH + 2 }>(text)
     }
 
     /// Like [`Self::parse_text`], with the lower nesting limit of searches and index definitions.
     pub fn parse_request(text: &'a str) -> Result<Self> {
-        Self::parse_with_limit::<MAX_REQUEST_DEPTH, false>(text)
+        Self::parse_with_limit::<MAX_REQUEST_DEPTH>(text)
     }
 
-    /// Like [`Self::parse_text`], for a tree that is only filtered and written again. A string with half of a surrogate
-    /// pair, which a `str` cannot hold, keeps its JSON text in a [`Self::Number`].
-    pub fn parse_verbatim(text: &'a str) -> Result<Self> {
-        Self::parse_with_limit::<MAX_NESTING_DEPTH, true>(text)
-    }
-
-    #[inline(never)]
-    fn read_verbatim_string(reader: &mut JsonReader<'a>) -> Result<Self> {
-        let start = reader.clone();
-        let string = reader.read_string()?;
-        Ok(match reader.has_unpaired_surrogate_since(&start) {
-            true => Self::Number(reader.get_text_since(&start)),
-            false => Self::String(string),
-        })
-    }
-
-    fn parse_with_limit<const MAX_DEPTH: u32, const IS_VERBATIM: bool>(
-        text: &'a str,
-    ) -> Result<Self> {
+    fn parse_with_limit<const MAX_DEPTH: u32>(text: &'a str) -> Result<Self> {
         let mut reader = JsonReader::new(text);
-        let value = Self::read_nested_value::<MAX_DEPTH, IS_VERBATIM>(&mut reader, 0)?;
+        let value = Self::read_nested_value::<MAX_DEPTH>(&mut reader, 0)?;
         reader.expect_end()?;
         Ok(value)
     }
 
     /// Reads the next value of `reader`.
     pub fn read_value(reader: &mut JsonReader<'a>) -> Result<Self> {
-        Self::read_nested_value::<MAX_NESTING_DEPTH, false>(reader, 0)
+        Self::read_nested_value::<MAX_NESTING_DEPTH>(reader, 0)
     }
 
-    fn read_nested_value<const MAX_DEPTH: u32, const IS_VERBATIM: bool>(
+    fn read_nested_value<const MAX_DEPTH: u32>(
         reader: &mut JsonReader<'a>,
         depth: u32,
     ) -> Result<Self> {
         Ok(match reader.peek_byte() {
-            Some(b'"') if IS_VERBATIM => Self::read_verbatim_string(reader)?,
             Some(b'"') => Self::String(reader.read_string()?),
             Some(b'{' | b'[') if depth == MAX_DEPTH => {
                 return Err(Error::invalid_request(format!(
@@ -86,7 +67,7 @@ impl<'a> JsonValue<'a> {
             Some(b'{') => {
                 let mut members = JsonMembers::new();
                 reader.read_object(|reader, key| {
-                    Self::read_nested_value::<MAX_DEPTH, IS_VERBATIM>(reader, depth + 1)
+                    Self::read_nested_value::<MAX_DEPTH>(reader, depth + 1)
                         .map(|value| members.push((key, value)))
                 })?;
                 if members.len() > 1 {
@@ -97,7 +78,7 @@ impl<'a> JsonValue<'a> {
             Some(b'[') => {
                 let mut elements = Vec::new();
                 reader.read_array(|reader| {
-                    Self::read_nested_value::<MAX_DEPTH, IS_VERBATIM>(reader, depth + 1)
+                    Self::read_nested_value::<MAX_DEPTH>(reader, depth + 1)
                         .map(|value| elements.push(value))
                 })?;
                 Self::Array(elements)

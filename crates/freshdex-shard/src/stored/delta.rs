@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bumpalo::Bump;
-use freshdex_core::json::{JsonReader, JsonValue, write_string};
+use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::operation::{
     MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
 };
@@ -14,7 +14,9 @@ use freshdex_core::value::{is_object, write_source_json};
 use freshdex_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-pub type NodeMembers<'a> = indexmap::IndexMap<Cow<'a, str>, Node<'a>, foldhash::fast::RandomState>;
+use super::node_key::NodeKey;
+
+pub type NodeMembers<'a> = indexmap::IndexMap<NodeKey<'a>, Node<'a>, foldhash::fast::RandomState>;
 
 /// A source value whose objects are indexed by key, or a change to one.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,7 +53,8 @@ impl<'a> Node<'a> {
             return read_leaf(reader, semantics, arena).map(Self::Leaf);
         }
         let mut members = Vec::new();
-        reader.read_object(|reader, key| {
+        reader.read_verbatim_object(|reader, text, json| {
+            let key = NodeKey { text, json: json.filter(|_| semantics >= SemanticsVersion::V3) };
             Self::read_value(reader, semantics, arena).map(|node| members.push((key, node)))
         })?;
         Ok(Self::Object(members.into_iter().collect()))
@@ -83,7 +86,7 @@ impl<'a> Node<'a> {
         let Self::Partial(members) = self else {
             return true;
         };
-        let covers_member = |(key, patch): (&Cow<'_, str>, _)| {
+        let covers_member = |(key, patch): (&NodeKey<'_>, _)| {
             members
                 .get(&**key)
                 .is_some_and(|node| node.covers_patch(patch))
@@ -167,8 +170,8 @@ impl<'a> Node<'a> {
             };
         }
         let mut members = NodeMembers::default();
-        reader.read_object(|reader, key| {
-            members.insert(key, Self::read_change(reader, arena)?);
+        reader.read_verbatim_object(|reader, text, json| {
+            members.insert(NodeKey { text, json }, Self::read_change(reader, arena)?);
             Ok::<(), Error>(())
         })?;
         Ok(Self::Partial(members))
@@ -237,7 +240,7 @@ fn write_object<'a>(
     output.push(b'{');
     for (index, (key, node)) in members.iter().enumerate() {
         output.extend((index > 0).then_some(b','));
-        write_string(output, key);
+        write_source_json(output, key.to_value());
         output.push(b':');
         write_node(node, output);
     }

@@ -7,6 +7,7 @@ mod checksum;
 mod compression;
 mod delta;
 mod memtable;
+mod node_key;
 mod segment;
 
 use std::ops::Range;
@@ -17,6 +18,7 @@ use freshdex_core::{EntryId, Version};
 
 use checksum::VerifiedPart;
 pub use compression::{PayloadEncoder, SymbolTable};
+pub use node_key::NodeKey;
 pub use delta::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
 pub use memtable::{StoredMemtable, StoredMemtableWriter};
 pub use segment::{StoredSegment, StoredSegmentWriter};

@@ -79,7 +79,7 @@ impl<'a> ArrayPatcher<'a, '_> {
             (Node::Object(patches), Node::Object(members)) => {
                 for (key, patch) in patches {
                     if let (Node::Object(_), Some(stored)) = (&patch, members.get(key)) {
-                        let path = format!("{path}.{key}");
+                        let path = format!("{path}.{}", key.text);
                         if self
                             .implied_paths
                             .iter()

@@ -3,7 +3,6 @@
 //! A dotted key moves into its object unless that would displace a value, because the row does not record which
 //! spelling is newer. A key that stays is indexed, and a patch of its field removes it.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bumpalo::Bump;
@@ -18,7 +17,7 @@ use super::change::RowChange;
 use super::stored_row::StoredRow;
 use super::upgrade::{MemberMap, find_mapped_member};
 use crate::read::SourceMember;
-use crate::stored::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
+use crate::stored::{Delta, DeltaHeader, Node, NodeKey, NodeMembers, SourceSize};
 
 /// The mapped objects within an object, by key.
 #[derive(Default)]
@@ -71,19 +70,20 @@ impl<'s> MappedObjects<'s> {
     /// Moves each dotted key into its object, which replaces a `null`. Returns whether one has moved.
     fn nest_keys(&self, members: &mut NodeMembers<'_>) -> bool {
         let mut has_moved = false;
-        let is_dotted = |key: &Cow<'_, str>, _: &mut _| self.split_key(key).is_some();
+        // The parts of a key would lose half of a surrogate pair.
+        let is_dotted = |key: &NodeKey<'_>, _: &mut _| key.json.is_none() && self.split_key(key).is_some();
         for (key, node) in Vec::from_iter(members.extract_if(.., is_dotted)) {
             let (parent, child) = self.split_key(&key).expect("the key is dotted");
             let null = Node::Leaf(SourceValue::Json("null"));
             let target = members
-                .entry(parent.to_owned().into())
+                .entry(NodeKey::new(parent.to_owned()))
                 .or_insert(null.clone());
             if *target == null {
                 *target = Node::Object(NodeMembers::default());
             }
             match target {
                 Node::Object(children) if !children.contains_key(child) => {
-                    children.insert(child.to_owned().into(), node);
+                    children.insert(NodeKey::new(child.to_owned()), node);
                     has_moved = true;
                 }
                 _ => drop(members.insert(key, node)),
@@ -249,7 +249,7 @@ impl<'a> StoredRow<'a, '_> {
                 return Ok(false);
             };
             let key = self.get_member_key(MemberName::Mapped(member_id));
-            let patch = NodeMembers::from_iter([(key.into(), self.parse_value(value)?)]);
+            let patch = NodeMembers::from_iter([(NodeKey::new(key), self.parse_value(value)?)]);
             objects.remove_patched_keys(root, &patch, self.arena)
         })
     }
@@ -287,7 +287,7 @@ impl<'a> StoredRow<'a, '_> {
             );
             let mut root = NodeMembers::default();
             for (&name, &value) in names.iter().filter_map(|name| members.get_key_value(name)) {
-                root.insert(self.get_member_key(name).into(), self.parse_value(value)?);
+                root.insert(NodeKey::new(self.get_member_key(name)), self.parse_value(value)?);
             }
             if !edit(member_id, &objects, &mut root)? {
                 continue;

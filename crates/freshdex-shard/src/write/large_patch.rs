@@ -91,7 +91,7 @@ impl Difference {
                 for (key, patch) in patches {
                     let child = current.get_child(&key);
                     if child.top.is_none() {
-                        self.added_bytes += measure_key(&key);
+                        self.added_bytes += measure_key(key.to_value());
                     }
                     changes.extend(
                         self.compare_node(patch, child, semantics, arena)?

@@ -29,15 +29,15 @@ pub fn measure_value(value: SourceValue<'_>) -> usize {
 }
 
 /// Returns the length of a key with its colon, and with the comma or the brace that follows its value.
-pub fn measure_key(key: &str) -> usize {
-    measure_value(SourceValue::String(key)) + 2
+pub fn measure_key(key: SourceValue<'_>) -> usize {
+    measure_value(key) + 2
 }
 
 pub fn measure_member_name(schema: &Schema, name: MemberName<'_>) -> usize {
-    measure_key(match name {
+    measure_key(SourceValue::String(match name {
         MemberName::Mapped(member_id) => &schema.members[usize::from(member_id)].name,
         MemberName::Unmapped(name) => name,
-    })
+    }))
 }
 
 /// Returns the length of the source with `members`. A source without any counts as 1, its opening brace.

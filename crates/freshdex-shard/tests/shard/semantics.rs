@@ -255,8 +255,7 @@ fn patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: half of a surrogate pair became U+FFFD")]
-fn known_issue_dotted_key_alters_half_of_a_surrogate_pair() {
+fn document_with_a_dotted_key_keeps_half_of_a_surrogate_pair() {
     let mut shard = TestShard::new();
     let schema = &shard.definition.clone().schema;
     upsert_json(
@@ -267,8 +266,7 @@ fn known_issue_dotted_key_alters_half_of_a_surrogate_pair() {
     let status = upsert_json(&mut shard, schema, r#"{"cut":"\ufffd"}"#);
     assert_ne!(
         status,
-        OperationStatus::Noop,
-        "known issue: half of a surrogate pair became U+FFFD"
+        OperationStatus::Noop
     );
 }
 

@@ -21,5 +21,6 @@ mod search;
 mod splits;
 mod startup;
 mod storage;
+mod surrogates;
 mod tasks;
 mod values;
