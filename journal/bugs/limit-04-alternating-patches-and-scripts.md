@@ -12,7 +12,9 @@ plain nested patches of a large object in separate batches.
 
 The two reproductions' bulks took 5.6 s and 2.0 s on a loaded machine, in a build with debug assertions.
 
-**Tests.** `semantics::batch_parses_a_stored_object_once_between_scripts` and `semantics::parsing_a_stored_object_counts_toward_the_amplification_limit`.
+An old WAL is not charged. One that `dd3df4c` had left with such a bulk on 32 rows exceeded the cache, and took 160 s to open. For version 2, a group that does not fit
+is now cached with only the values that the batch's patches name. That store then opened in 14 s, with the same versions.
 
-**Cost.** Patches that parse 512 MiB of stored objects between two freezes of a shard now get 429. An old WAL is not charged, so one whose
-batch alternates between more than 8 MiB of such groups still replays slowly. The crate `self_cell` is a new dependency.
+**Tests.** `old_logs::alternating_patches_and_scripts_parse_each_large_row_only_once`, `semantics::batch_parses_a_stored_object_once_between_scripts` and `semantics::parsing_a_stored_object_counts_toward_the_amplification_limit`.
+
+**Cost.** Patches that parse 512 MiB of stored objects between two freezes of a shard now get 429. The crate `self_cell` is a new dependency.

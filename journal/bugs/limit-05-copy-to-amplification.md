@@ -10,8 +10,9 @@
   shows whole. If patches that were evaluated together exceed it, they are evaluated again one by one.
 - A bulk of documents that are each below it is bounded by the shard's limit of amplification, which now counts whole documents too.
 
-**Remainder.** The memory follows the indexed values, so a log of version 2 that already has such a document still needs that memory to replay.
+**Old logs.** The store that `dd3df4c` leaves with this document still exceeded 3 GiB in its replay, because a change held the values of all fields at once. Beyond 262,144 values, it now
+extracts them for one field at a time. That store opened in 24 s with a peak of 1.6 GiB, and after a flush with 2.5 GiB. The columns and index entries remain, so distinct values need more.
 
-**Tests.** `document_whose_fields_multiply_its_size_is_refused` and `patches_and_bulks_cannot_multiply_values_without_a_bound` failed before the fix.
+**Tests.** `old_logs::document_with_many_copies_needs_little_more_memory_than_its_columns`, `document_whose_fields_multiply_its_size_is_refused` and `patches_and_bulks_cannot_multiply_values_without_a_bound` failed before the fix.
 
 **Cost.** The new limit. A row that a mapping change takes beyond it refuses patches until it is shortened or replaced. Speed was not measured.

@@ -143,6 +143,30 @@ pub fn extract_charged_values<'a>(
     Ok(member.inputs.is_empty())
 }
 
+/// Appends the values that [`extract_field_values`] yields for one field of a member.
+pub fn extract_values_of_field<'a>(
+    schema: &Schema,
+    (member_id, field_id): (MemberId, FieldId),
+    json: &'a str,
+    semantics: SemanticsVersion,
+    values: &mut Vec<FieldValue<'a>>,
+) -> Result<()> {
+    let member = &schema.members[usize::from(member_id)];
+    let inputs = Vec::from_iter(
+        member
+            .inputs
+            .iter()
+            .filter(|input| input.field_id == field_id),
+    );
+    let mut budget = ValueBudget::UNLIMITED;
+    let sink = &mut ValueSink {
+        budget: &mut budget,
+        push_value: &mut |_, value| values.push(value),
+    };
+    let root = JsonValue::parse_text(json)?;
+    extract_json_values(schema, &member.name, &inputs, 0, &root, semantics, sink).map(drop)
+}
+
 /// Like [`extract_field_values`], for a value that was accepted before its fields were mapped. It skips what does not
 /// fit a field, and also follows dotted keys.
 #[cold]

@@ -54,7 +54,10 @@ impl<'a> Node<'a> {
         }
         let mut members = Vec::new();
         reader.read_verbatim_object(|reader, text, json| {
-            let key = NodeKey { text, json: json.filter(|_| semantics >= SemanticsVersion::V3) };
+            let key = NodeKey {
+                text,
+                json: json.filter(|_| semantics >= SemanticsVersion::V3),
+            };
             Self::read_value(reader, semantics, arena).map(|node| members.push((key, node)))
         })?;
         Ok(Self::Object(members.into_iter().collect()))
@@ -94,6 +97,27 @@ impl<'a> Node<'a> {
         patch
             .get_members()
             .is_some_and(|patches| patches.iter().all(covers_member))
+    }
+
+    /// Drops the values that none of `patches` names or replaces. An object keeps its first key, and so stays nonempty.
+    pub fn retain_patched_paths(&mut self, patches: &[&Node<'_>]) {
+        let objects: Option<Vec<_>> = patches.iter().map(|patch| patch.get_members()).collect();
+        let (Self::Object(members), Some(objects)) = (self, objects) else {
+            return;
+        };
+        let mut children = BTreeMap::<&str, Vec<_>>::new();
+        for (key, child) in objects.into_iter().flatten() {
+            children.entry(key).or_default().push(child);
+        }
+        let mut is_first = true;
+        members.retain(|key, node| {
+            let patches = children.get(&**key);
+            match patches {
+                Some(patches) => node.retain_patched_paths(patches),
+                None => *node = Self::Leaf(SourceValue::Json("null")),
+            }
+            std::mem::take(&mut is_first) || patches.is_some()
+        });
     }
 
     /// Applies `change`, which is the layer above this node.

@@ -18,9 +18,9 @@ use freshdex_core::{EntryId, Version};
 
 use checksum::VerifiedPart;
 pub use compression::{PayloadEncoder, SymbolTable};
-pub use node_key::NodeKey;
 pub use delta::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
 pub use memtable::{StoredMemtable, StoredMemtableWriter};
+pub use node_key::NodeKey;
 pub use segment::{StoredSegment, StoredSegmentWriter};
 
 /// The number of lookups whose cache misses overlap.

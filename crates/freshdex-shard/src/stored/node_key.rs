@@ -16,11 +16,15 @@ pub struct NodeKey<'a> {
 
 impl<'a> NodeKey<'a> {
     pub fn new(text: impl Into<Cow<'a, str>>) -> Self {
-        Self { text: text.into(), json: None }
+        Self {
+            text: text.into(),
+            json: None,
+        }
     }
 
     pub fn to_value(&self) -> SourceValue<'_> {
-        self.json.map_or(SourceValue::String(&self.text), SourceValue::Json)
+        self.json
+            .map_or(SourceValue::String(&self.text), SourceValue::Json)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Evaluation changes nothing, so an operation can still be refused after it. A group or an index gets a new entry only
 //! if the operation names one of its members, and text, vectors and attribute indexes only if the value differs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use freshdex_core::operation::{
@@ -15,6 +16,7 @@ use freshdex_core::{FieldId, Result, RowId};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 
+use super::field_values::{DeferredMember, FieldValues, MAX_EXTRACTED_VALUE_COUNT};
 use super::source::{classify_size, measure_source};
 use super::stored_row::{Group, StoredRow};
 use super::unmapped_names::MAX_OVERWRITTEN_BYTES;
@@ -48,7 +50,7 @@ pub struct RowChange<'a> {
     pub payloads: &'a mut Vec<u8>,
     /// The fields whose values are replaced by those in `values`.
     pub fields: SmallVec<[FieldId; 16]>,
-    pub values: SmallVec<[(FieldId, FieldValue<'a>); 12]>,
+    pub values: SmallVec<[(FieldId, FieldValues<'a>); 12]>,
     /// Whether a new group or mirrored member exceeds the limits of a row without a delta.
     pub is_large: bool,
     /// The stored bytes that a later operation of the batch will decode again. They count like written ones.
@@ -275,10 +277,13 @@ impl<'a> RowChange<'a> {
             return Ok(false);
         }
         let first_index = self.values.len();
-        let sink = |field_id, field_value| {
-            if layout.has_target(field_id) {
-                self.values.push((field_id, field_value));
+        let mut deferred_fields = BTreeSet::new();
+        let sink = |field_id, field_value| match value {
+            _ if !layout.has_target(field_id) => {}
+            SourceValue::Json(_) if self.values.len() >= MAX_EXTRACTED_VALUE_COUNT => {
+                deferred_fields.insert(field_id);
             }
+            _ => self.values.push((field_id, FieldValues::One(field_value))),
         };
         let old_budget = self.value_budget;
         let budget = &mut self.value_budget;
@@ -292,8 +297,30 @@ impl<'a> RowChange<'a> {
             let values =
                 extract_charged_fitting_values(schema, member_id, value, self.semantics, budget)?
                     .into_iter();
-            self.values
-                .extend(values.filter(|(field_id, _)| layout.has_target(*field_id)));
+            self.values.extend(
+                values
+                    .filter(|(field_id, _)| layout.has_target(*field_id))
+                    .map(|(field_id, value)| (field_id, FieldValues::One(value))),
+            );
+        } else if let SourceValue::Json(json) = value
+            && !deferred_fields.is_empty()
+        {
+            let member = &*row.arena.alloc(DeferredMember {
+                schema,
+                member_id,
+                json,
+                semantics: self.semantics,
+            });
+            deferred_fields.extend(
+                self.values
+                    .drain(first_index..)
+                    .map(|(field_id, _)| field_id),
+            );
+            (self.values).extend(
+                deferred_fields
+                    .into_iter()
+                    .map(|id| (id, FieldValues::Deferred(member))),
+            );
         }
         let is_reproduced = member.mirror_field.is_some_and(|mirror_id| {
             is_mirrored(schema.get_field(mirror_id).kind, value)
@@ -386,7 +413,7 @@ impl<'a> RowChange<'a> {
     pub fn finish_values(&mut self, row: &StoredRow<'a, '_>) -> Result<()> {
         self.values.sort_by_key(|(field_id, _)| *field_id);
         for (field_id, value) in &self.values {
-            if let FieldValue::Vector(vector) = value
+            if let FieldValues::One(FieldValue::Vector(vector)) = value
                 && let FieldTarget::Vector { vectors, .. } =
                     row.context.layout.get_field(*field_id).target
                 && row.read_payload(vectors)? == &**vector

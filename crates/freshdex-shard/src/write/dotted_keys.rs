@@ -71,7 +71,8 @@ impl<'s> MappedObjects<'s> {
     fn nest_keys(&self, members: &mut NodeMembers<'_>) -> bool {
         let mut has_moved = false;
         // The parts of a key would lose half of a surrogate pair.
-        let is_dotted = |key: &NodeKey<'_>, _: &mut _| key.json.is_none() && self.split_key(key).is_some();
+        let is_dotted =
+            |key: &NodeKey<'_>, _: &mut _| key.json.is_none() && self.split_key(key).is_some();
         for (key, node) in Vec::from_iter(members.extract_if(.., is_dotted)) {
             let (parent, child) = self.split_key(&key).expect("the key is dotted");
             let null = Node::Leaf(SourceValue::Json("null"));
@@ -287,7 +288,10 @@ impl<'a> StoredRow<'a, '_> {
             );
             let mut root = NodeMembers::default();
             for (&name, &value) in names.iter().filter_map(|name| members.get_key_value(name)) {
-                root.insert(NodeKey::new(self.get_member_key(name)), self.parse_value(value)?);
+                root.insert(
+                    NodeKey::new(self.get_member_key(name)),
+                    self.parse_value(value)?,
+                );
             }
             if !edit(member_id, &objects, &mut root)? {
                 continue;

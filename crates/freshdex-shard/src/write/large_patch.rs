@@ -151,6 +151,26 @@ impl<'a> StoredMember<'a> {
             reformatted_bytes,
         })
     }
+
+    /// Returns a copy in `arena` that has only what a comparison with `patches` reads.
+    pub fn create_excerpt<'copy>(
+        mut self,
+        patches: &[Node<'_>],
+        semantics: SemanticsVersion,
+        arena: &'copy Bump,
+    ) -> Result<StoredMember<'copy>> {
+        self.node.retain_patched_paths(&Vec::from_iter(patches));
+        let value = match self.node.to_value(&Bump::new()) {
+            SourceValue::Integer(integer) => SourceValue::Integer(integer),
+            SourceValue::String(text) => SourceValue::String(arena.alloc_str(text)),
+            SourceValue::Json(json) => SourceValue::Json(arena.alloc_str(json)),
+            SourceValue::Vector(bytes) => SourceValue::Vector(arena.alloc_slice_copy(bytes)),
+        };
+        Ok(StoredMember {
+            node: Node::parse_value(value, semantics, arena)?,
+            reformatted_bytes: self.reformatted_bytes,
+        })
+    }
 }
 
 /// A large row with the patches that have been evaluated so far.

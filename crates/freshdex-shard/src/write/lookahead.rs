@@ -10,6 +10,7 @@ use freshdex_core::operation::{
     Condition, Operation, OperationDecoder, OperationKind, SemanticsVersion,
 };
 use freshdex_core::{Result, Version};
+use itertools::Itertools;
 
 use super::MAX_VERSIONS_PER_OPERATION;
 use super::change::{Outcome, RowChange};
@@ -80,6 +81,23 @@ impl<'a> Lookahead<'a> {
         let cache = &mut self.group_cache;
         cache.current_index = first.index;
         cache.last_index = self.key_order[end - 1].1;
+        let start = self
+            .key_order
+            .partition_point(|&item| item <= (first.key_hash, first.index));
+        cache.uses_excerpts =
+            first.operation.semantics < SemanticsVersion::V3 && first.operation.extension.is_none();
+        if cache.uses_excerpts && start < end {
+            let patches = (self.key_order[start - 1..end].iter())
+                .map(|&(_, index)| self.operations[index].0.members.clone());
+            for family_id in first
+                .members
+                .iter()
+                .map(|member| layout.get_group(member.0))
+                .dedup()
+            {
+                cache.load_excerpt(stored_row, family_id, patches.clone())?;
+            }
+        }
         let mut row = LargeRow::open(stored_row, change)?;
         let first_outcome = row.evaluate_patch(cache, first.members, first.operation)?;
         if first_outcome == Outcome::MeetsArray {
@@ -88,9 +106,6 @@ impl<'a> Lookahead<'a> {
         let has_changed = first_outcome == Outcome::Changed;
         let version_count = MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
         let unassigned_versions = sequence_number..sequence_number + version_count;
-        let start = self
-            .key_order
-            .partition_point(|&item| item <= (first.key_hash, first.index));
         let mut members = Vec::new();
         let mut is_undecidable = false;
         for &(_, index) in &self.key_order[start..] {

@@ -12,6 +12,7 @@ use freshdex_core::{Result, RowId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::change::RowChange;
+use super::field_values::FieldValues;
 use super::large_patch::LargeRow;
 use super::stored_row::StoredRow;
 use super::{BatchContext, BatchTime, ShardWriter, read_delete_expiry};
@@ -323,21 +324,24 @@ impl<'a> RowChange<'a> {
             match layout.get_field(field_id).target {
                 FieldTarget::Attribute(attribute_id) => {
                     let column = row.view.get_attribute(attribute_id);
-                    for &cell in column.get_values(row_id).iter() {
-                        let keyword = column
-                            .get_dictionary()
-                            .and_then(|dictionary| dictionary.get_value(cell as KeywordId));
-                        // An integer is staged as it is, so it also carries the cell of a float.
-                        let value = keyword.map_or(FieldValue::Integer(cell), |keyword| {
-                            FieldValue::String(Cow::Borrowed(row.arena.alloc_str(keyword)))
-                        });
-                        self.values.push((field_id, value));
+                    let cells = column.get_values(row_id);
+                    match column.get_dictionary() {
+                        None => self
+                            .values
+                            .push((field_id, FieldValues::Cells(cells.to_vec()))),
+                        Some(dictionary) => self.values.extend(cells.iter().map(|&cell| {
+                            let keyword = dictionary.get_value(cell as KeywordId);
+                            let value = keyword.map_or(FieldValue::Integer(cell), |keyword| {
+                                FieldValue::String(Cow::Borrowed(row.arena.alloc_str(keyword)))
+                            });
+                            (field_id, FieldValues::One(value))
+                        })),
                     }
                 }
                 FieldTarget::Vector { vectors, .. } if row.has_entry(vectors) => {
                     self.values.push((
                         field_id,
-                        FieldValue::Vector(row.read_payload(vectors)?.into()),
+                        FieldValues::One(FieldValue::Vector(row.read_payload(vectors)?.into())),
                     ));
                 }
                 _ => continue,

@@ -10,6 +10,7 @@ mod cleanup;
 mod condition;
 mod dotted_keys;
 mod extension;
+mod field_values;
 mod group_cache;
 mod keyword_prefetch;
 mod large_patch;

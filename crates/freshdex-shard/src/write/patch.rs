@@ -209,14 +209,16 @@ impl<'a> RowChange<'a> {
     /// Returns whether the column of a numeric field shows that it lacks one of its new values.
     fn changes_number(&self, row: &StoredRow<'_, '_>, row_id: RowId) -> bool {
         self.values.iter().any(|(field_id, value)| {
-            let (attribute_id, new_cell) =
-                match (row.context.layout.get_field(*field_id).target, value) {
-                    (FieldTarget::Attribute(id), FieldValue::Integer(integer)) => (id, *integer),
-                    (FieldTarget::Attribute(id), FieldValue::Float(float)) => {
-                        (id, encode_float(*float))
-                    }
-                    _ => return false,
-                };
+            let (attribute_id, new_cell) = match (
+                row.context.layout.get_field(*field_id).target,
+                value.find_single_value(),
+            ) {
+                (FieldTarget::Attribute(id), Some(FieldValue::Integer(integer))) => (id, *integer),
+                (FieldTarget::Attribute(id), Some(FieldValue::Float(float))) => {
+                    (id, encode_float(*float))
+                }
+                _ => return false,
+            };
             let old_cell = row.view.get_attribute(attribute_id).get_cell(row_id);
             old_cell != new_cell && old_cell != MULTIPLE_CELL
         })

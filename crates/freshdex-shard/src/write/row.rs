@@ -18,6 +18,9 @@ use crate::{Cell, IndexKey, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float
 /// What an entry of an attribute index counts as in [`RowWriter::commit_row`], whatever its size in memory.
 const INDEX_ENTRY_BYTES: usize = 32;
 
+/// Beyond this, the pending entries are appended before their batch ends.
+const MAX_PENDING_ENTRY_COUNT: usize = 1 << 16;
+
 struct PendingEntry {
     index: FamilyId,
     attribute_id: AttributeId,
@@ -101,7 +104,18 @@ impl RowWriter {
                 .take_while(|(id, _)| *id <= field_id)
                 .count();
             let values = remaining_values[start..end].iter().map(|(_, value)| value);
-            self.stage_field(layout, entry, field_id, values);
+            if values
+                .clone()
+                .all(|values| values.find_single_value().is_some())
+            {
+                let values =
+                    values.map(|values| values.find_single_value().expect("each one is single"));
+                self.stage_field(layout, entry, field_id, values);
+            } else {
+                let mut extracted = Vec::new();
+                values.for_each(|values| values.append_to(field_id, &mut extracted));
+                self.stage_field(layout, entry, field_id, extracted.iter());
+            }
             remaining_values = &remaining_values[end..];
         }
     }
@@ -227,8 +241,11 @@ impl RowWriter {
         self.memtables
             .get_stored(ROWS_FAMILY)
             .append_entry(entry, &[]);
-        let view = self.directory.get_view();
-        for index in self.changed_indexes.drain(..) {
+        for position in 0..self.changed_indexes.len() {
+            if self.pending_entries.len() > MAX_PENDING_ENTRY_COUNT {
+                self.append_index_entries();
+            }
+            let (view, index) = (self.directory.get_view(), self.changed_indexes[position]);
             let FamilyKind::AttributeIndex { attributes, .. } = &layout.families[index].kind else {
                 continue;
             };
@@ -250,6 +267,7 @@ impl RowWriter {
                 self.staged_bytes += INDEX_ENTRY_BYTES;
             }
         }
+        self.changed_indexes.clear();
         std::mem::take(&mut self.staged_bytes)
     }
 

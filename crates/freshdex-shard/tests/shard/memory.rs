@@ -1,5 +1,6 @@
 //! Counts the heap bytes of each thread, to find leaks of keys, keywords, tombstones and undo records.
 
+mod old_logs;
 mod proportionality;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -15,6 +16,8 @@ use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, 
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
+    /// The sum of all allocations, also of those that were freed.
+    static TOTAL_BYTES: Cell<usize> = const { Cell::new(0) };
     static PEAK_BYTES: Cell<isize> = const { Cell::new(0) };
 }
 
@@ -25,6 +28,7 @@ struct CountingAllocator;
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as isize);
+        TOTAL_BYTES.set(TOTAL_BYTES.get() + layout.size());
         PEAK_BYTES.set(PEAK_BYTES.get().max(ALLOCATED_BYTES.get()));
         // SAFETY: guaranteed by the caller.
         unsafe { System.alloc(layout) }

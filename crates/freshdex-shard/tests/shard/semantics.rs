@@ -264,10 +264,7 @@ fn document_with_a_dotted_key_keeps_half_of_a_surrogate_pair() {
         r#"{"details.color":"red","cut":"\ud83d"}"#,
     );
     let status = upsert_json(&mut shard, schema, r#"{"cut":"\ufffd"}"#);
-    assert_ne!(
-        status,
-        OperationStatus::Noop
-    );
+    assert_ne!(status, OperationStatus::Noop);
 }
 
 /// Returns the concatenated JSON of the values of the row `key`.

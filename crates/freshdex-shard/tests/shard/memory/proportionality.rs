@@ -35,7 +35,7 @@ fn open_on_store(shard: &mut TestShard, store: &Arc<MappedFileStore>, options: S
         Shard::open(definition, options, store.clone(), &shard.manifest).unwrap();
 }
 
-fn create_members(count: usize, create_value: impl Fn(usize) -> Value) -> Value {
+pub fn create_members(count: usize, create_value: impl Fn(usize) -> Value) -> Value {
     let members = (0..count).map(|index| (format!("f{index}"), create_value(index)));
     Map::from_iter(members).into()
 }
@@ -46,7 +46,7 @@ fn parse_properties(properties: Value) -> Arc<IndexDefinition> {
 }
 
 /// Returns the highest heap growth during `run`, and its result.
-fn measure_peak_bytes<T>(run: impl FnOnce() -> T) -> (usize, T) {
+pub fn measure_peak_bytes<T>(run: impl FnOnce() -> T) -> (usize, T) {
     let initial_bytes = ALLOCATED_BYTES.get();
     PEAK_BYTES.set(initial_bytes);
     let output = run();
