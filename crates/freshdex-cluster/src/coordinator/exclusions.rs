@@ -21,6 +21,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const EXCLUSION_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
+/// A draining owner without any other successor tries an excluded node again after its period divided by this.
+const DRAIN_RETRY_DIVISOR: u32 = 10;
+
 /// An exclusion is forgotten after this many of its periods.
 const RETAINED_PERIOD_COUNT: u32 = 4;
 
@@ -69,6 +72,8 @@ pub(super) struct Exclusions {
     blocked_shards: BTreeSet<ShardKey>,
     /// Since when each member has been unhealthy, and since when draining.
     eviction_times: [BTreeMap<NodeId, Time>; 2],
+    /// The members that are not draining.
+    staying_nodes: Vec<NodeId>,
 }
 
 impl Exclusions {
@@ -111,8 +116,18 @@ impl Exclusions {
         let eviction_times = self.eviction_times.iter();
         let eviction_time = eviction_times.filter_map(|times| times.get(&owner?)).max();
         let mut node_ids = self.list_excluded_nodes(now, key);
-        node_ids
-            .retain(|node_id| Some(&self.by_shard[&key][node_id].failure_time) >= eviction_time);
+        let is_drain_blocked = (self.staying_nodes.iter())
+            .all(|node_id| node_ids.contains(node_id) && Some(*node_id) != owner);
+        node_ids.retain(|node_id| {
+            let Exclusion {
+                failure_time,
+                period,
+                ..
+            } = self.by_shard[&key][node_id];
+            let is_retry_due =
+                is_drain_blocked && now >= failure_time + period / DRAIN_RETRY_DIVISOR;
+            Some(&failure_time) >= eviction_time && !is_retry_due
+        });
         node_ids
     }
 
@@ -150,6 +165,9 @@ impl Coordinator {
         let health = self.health.get_summary();
         let unhealthy_nodes = (health.diagnoses.keys().copied())
             .filter(|node_id| health.is_unhealthy(*node_id))
+            .collect();
+        exclusions.staying_nodes = (self.state.members.keys().copied())
+            .filter(|node_id| !self.state.draining.contains(node_id))
             .collect();
         exclusions.record_evictions(now, [&unhealthy_nodes, &self.state.draining]);
         let find_index = |index_id| self.state.indexes.get(index_id);

@@ -66,6 +66,7 @@ struct ReplicaProgress {
     applied_through: Timestamp,
     report_time: Time,
     pressure: f32,
+    is_saturated: bool,
     /// The read timestamp waits for this replica.
     is_in_sync: bool,
     /// An unhealthy standby would catch up and fall behind in turns, and delay writes and searches each time.
@@ -86,10 +87,9 @@ impl ShardProgress {
             return;
         }
         let has_stalled_uploads = report.state == ReplicaState::UploadsStalled;
-        let state = if has_stalled_uploads {
-            ReplicaState::Open
-        } else {
-            report.state
+        let state = match report.state {
+            ReplicaState::UploadsStalled | ReplicaState::Saturated => ReplicaState::Open,
+            state => state,
         };
         self.record_state(now, from, state);
         match &report.failure {
@@ -110,6 +110,7 @@ impl ShardProgress {
                 let replica = self.replicas.entry(from).or_default();
                 replica.applied_through = watermark.timestamp;
                 replica.pressure = report.pressure;
+                replica.is_saturated = report.state == ReplicaState::Saturated;
                 replica.report_time = now;
             }
             Some(_) => {}
@@ -179,6 +180,11 @@ impl ShardProgress {
         self.replicas
             .get(&node_id)
             .is_some_and(|replica| !replica.is_in_sync)
+    }
+
+    /// Returns whether a replica keeps up with time to spare. At full load none does, and the slightly slower one is behind.
+    pub(super) fn has_spare_apply_capacity(&self) -> bool {
+        (self.replicas.values()).any(|replica| replica.is_in_sync && !replica.is_saturated)
     }
 
     pub(super) fn record_drain(&mut self, now: Time, is_owner_draining: bool) {

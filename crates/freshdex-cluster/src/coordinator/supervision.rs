@@ -24,9 +24,10 @@ impl Coordinator {
         for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
             let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
-            input
-                .lagging_owners
-                .extend(active_owner.filter(|owner| shard.is_behind(*owner)));
+            input.lagging_owners.extend(
+                active_owner
+                    .filter(|owner| shard.is_behind(*owner) && shard.has_spare_apply_capacity()),
+            );
             let standbys = placement.standbys.iter();
             input
                 .lagging_standbys

@@ -13,6 +13,7 @@ use super::reclamation::Reclamation;
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
 use super::storage::scrubber::scrub_files;
+use super::utilization::ApplyUtilization;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::Watermark;
 use crate::commit::history::History;
@@ -50,6 +51,7 @@ pub(super) struct Engine {
     /// Of the index, at the last housekeeping.
     pub read_timestamp: Timestamp,
     pub events: EventSender,
+    pub utilization: ApplyUtilization,
     /// Lent to the running job.
     writer: Option<Box<ShardWriter>>,
     queue: Vec<Arc<CommittedBatch>>,
@@ -89,6 +91,7 @@ impl Engine {
             applied: None,
             read_timestamp: Timestamp::ZERO,
             events,
+            utilization: ApplyUtilization::default(),
             writer: Some(writer),
             queue: Vec::new(),
             queued_watermark: None,
@@ -154,6 +157,8 @@ impl Engine {
             let job = self.storage.allocation_account.track_job(job);
             context.runtime.spawn_job(Pool::Apply, Box::new(job));
         }
+        self.utilization
+            .record_state(context.now, self.writer.is_none());
     }
 
     /// Returns `None` while a job runs, and while the queue has a batch whose schema this node has not received yet.

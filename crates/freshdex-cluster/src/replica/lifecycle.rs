@@ -432,12 +432,15 @@ impl Replica {
         })
     }
 
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.events.host.endpoint.state.load().get_cluster_version()
+    }
+
     fn find_blocked_epoch(&self, is_stalled: bool) -> Option<Epoch> {
-        let state = &self.events.host.endpoint.state;
         self.owned_epoch.filter(|epoch| {
             *epoch > self.last_writer_epoch
                 && (is_stalled || self.has_local_failure())
-                && state.load().get_cluster_version() >= ClusterVersion::V3
+                && self.get_cluster_version() >= ClusterVersion::V3
         })
     }
 
@@ -471,6 +474,12 @@ impl Replica {
         let preload = self.preloader.as_ref().and_then(Preloader::get_outcome);
         let state = match (engine, &self.role) {
             (Some(_), Role::Owner(_)) if self.has_stalled_uploads => ReplicaState::UploadsStalled,
+            (Some(engine), Role::Standby { .. })
+                if engine.utilization.is_saturated()
+                    && self.get_cluster_version() >= ClusterVersion::V3 =>
+            {
+                ReplicaState::Saturated
+            }
             (Some(_), _) => ReplicaState::Open,
             (None, Role::Failed { .. }) => ReplicaState::Failed,
             (None, _) if preload == Some(Ok(())) => ReplicaState::Preloaded,

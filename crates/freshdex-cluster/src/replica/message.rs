@@ -75,8 +75,10 @@ pub(crate) enum ReplicaState {
     Failed,
     /// It has loaded the shard, whether or not it is caught up.
     Open,
-    /// Like [`Self::Open`], for an owner whose uploads of table files get no answer. From cluster version 3.
+    /// Like [`Self::Open`], for an owner whose uploads of table files are far slower than a peer's. From cluster version 3.
     UploadsStalled,
+    /// Like [`Self::Open`], for a standby that applies batches most of the time. From cluster version 3.
+    Saturated,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

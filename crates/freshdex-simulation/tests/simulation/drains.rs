@@ -91,8 +91,7 @@ fn coordinator_drains_while_all_other_nodes_are_unhealthy() {
 
 /// The partition begins just before the first drain, or so long before it that the minority has been removed.
 /// In half of the seeds each node is replaced by one with a new name, which lowers the cluster size.
-#[test]
-fn isolated_minority_is_never_elected_during_a_rolling_restart() {
+fn check_rolling_restart_in_partition(is_partial: bool) {
     for node_count in 3..=5 {
         run_directed(
             2 * SEED_COUNT,
@@ -105,10 +104,11 @@ fn isolated_minority_is_never_elected_during_a_rolling_restart() {
                 majority.push(coordinator.process.machine);
                 majority.rotate_right((fixture.seed / 2 % 2) as usize);
                 let partition_end = sleep(35 * SECOND);
-                // A replacement machine that reached both sides would end the isolation.
+                // In a partial partition, the replacement machines reach both sides.
                 let majority_side: Vec<_> = majority
                     .iter()
                     .flat_map(|&machine| [machine, machine + node_count])
+                    .filter(|&machine| !is_partial || machine < node_count)
                     .collect();
                 cluster
                     .network
@@ -133,6 +133,16 @@ fn isolated_minority_is_never_elected_during_a_rolling_restart() {
             },
         );
     }
+}
+
+#[test]
+fn isolated_minority_is_never_elected_during_a_rolling_restart() {
+    check_rolling_restart_in_partition(false);
+}
+
+#[test]
+fn majority_serves_during_a_rolling_restart_in_a_partial_partition() {
+    check_rolling_restart_in_partition(true);
 }
 
 #[test]

@@ -147,6 +147,34 @@ fn node_with_slow_apply_threads_loses_its_roles_until_it_recovers() {
 }
 
 #[test]
+fn slightly_slower_owner_stays_healthy_while_all_replicas_are_saturated() {
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let delay_jobs = async {
+            for _ in 0..FAULT_DURATION.as_secs() * 10 {
+                for node in fixture.workload.cluster.list_gateways() {
+                    let is_owner = node.process.machine == fixture.owner.process.machine;
+                    node.process.block_jobs(Duration::from_millis(if is_owner {
+                        900
+                    } else {
+                        500
+                    }));
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        futures::join!(
+            delay_jobs,
+            fixture.measure_write_latency(usize::MAX, FAULT_DURATION)
+        );
+        ensure!(
+            fixture.sum_counters("stragglers").await == 0,
+            "a node was found unhealthy"
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn congested_network_limits_transfers_and_writes_and_moves_no_shard() {
     run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
         let (cluster, machines) = (

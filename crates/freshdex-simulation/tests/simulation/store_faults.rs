@@ -36,12 +36,12 @@ impl Fixture {
         timeout(limit, self.workload.send_write(gateway)).await == Ok(true)
     }
 
-    /// Checks that each of 50 consecutive writes commits within 0.5 s.
-    async fn check_writes_are_prompt(&self) -> anyhow::Result<()> {
+    /// Checks that each of 50 consecutive writes commits within `limit`.
+    async fn check_write_latency(&self, limit: Duration) -> anyhow::Result<()> {
         for _ in 0..50 {
             let gateway = self.choose_other_node();
             ensure!(
-                self.commits_write_within(&gateway, SECOND / 2).await,
+                self.commits_write_within(&gateway, limit).await,
                 "{:?}",
                 self.fetch_shard_status().await?
             );
@@ -222,7 +222,13 @@ fn draining_node_keeps_its_shard_until_another_node_can_take_it_over() {
             });
             fixture.spawn_drain(fixture.owner.process.machine);
             sleep(6 * SECOND).await;
-            fixture.check_writes_are_prompt().await?;
+            // The only other node is tried again, which pauses writes each time.
+            let limit = if node_count == 2 {
+                3 * SECOND
+            } else {
+                SECOND / 2
+            };
+            fixture.check_write_latency(limit).await?;
             let drain_timeout = if node_count == 2 {
                 FAULT_DURATION
             } else {
@@ -265,9 +271,32 @@ fn third_node_replaces_a_slow_owner_whose_standby_cannot_read_the_store() {
             let clients = fixture.workload.start_clients(3, 100);
             sleep(10 * SECOND).await;
             drop(clients);
-            fixture.check_writes_are_prompt().await?;
+            fixture.check_write_latency(SECOND / 2).await?;
             sleep(FAULT_DURATION).await;
             Ok(())
+        },
+    );
+}
+
+#[test]
+fn drain_to_the_only_other_node_ends_soon_after_its_fault() {
+    run_directed(
+        SEED_COUNT,
+        Topology {
+            node_count: 2,
+            ..TOPOLOGY
+        },
+        async |fixture| {
+            let (cluster, standby) = (&fixture.workload.cluster, fixture.other_machines[0]);
+            sleep(10 * SECOND).await;
+            cluster.store.add_rule(4 * SECOND, move |request| {
+                (request.machine == standby && is_shard_read(request)).then_some(StoreFault::Fail)
+            });
+            Ok(timeout(
+                8 * SECOND,
+                cluster.drain_node(fixture.owner.process.machine),
+            )
+            .await?)
         },
     );
 }

@@ -117,7 +117,7 @@ pub(crate) struct HealthInput<'a> {
     pub observations: BTreeMap<NodeId, &'a Observation>,
     /// The processes that were removed for their silence, and have joined again since the last input.
     pub returned_nodes: Vec<NodeId>,
-    /// The owners that apply batches more slowly than a standby of theirs.
+    /// The owners that apply batches far more slowly than a standby of theirs.
     pub lagging_owners: BTreeSet<NodeId>,
     pub lagging_standbys: BTreeSet<NodeId>,
     /// Per node, the highest admission pressure of a standby whose owner has none.
