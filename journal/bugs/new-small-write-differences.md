@@ -9,9 +9,7 @@ a whole. A change by query ignored `ignore_unavailable`.
 **Fix.** Each follows OpenSearch 3.5. The `null_value` and the filter of an update's response apply from semantics version 3, so existing
 logs replay as before. Older rows with `""` stay unindexed until they are written again.
 
-Two further differences were left, and are now in docs/compatibility.md. Legacy templates still merge, because replacing would silently drop
-fields from the indexes that stored templates create. A scalar for an object without fields is still stored under `dynamic: false`, because
-refusing it would fail writes that work today, and nothing is lost.
+Two further differences were left at first, and [fixed later](new-remaining-small-differences.md).
 
 **Test.** `tests/compatibility/client_cases.py`; each of the five differed before the fix.
 

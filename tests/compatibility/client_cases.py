@@ -91,6 +91,13 @@ def list_object_requests() -> Iterator[Request]:
     yield Request("GET", "/objects/_settings?filter_path=**.gc_deletes")
     for parameters in ["version=-4&op_type=create", "op_type=create&version=-4"]:
         yield Request("PUT", f"/objects/_doc/1?{parameters}", {})
+    values: list[Json] = [1, "", [None, 1], None, [], {"color": 1}]
+    for value in values:
+        for source in [{"empty": value}, {"size": {"empty": value}}, {"size.empty": value}, {"empty.color": value}]:
+            yield Request("PUT", "/objects/_doc/1", source)
+    yield Request("POST", "/objects/_update/1", {"doc": {"empty": 1}})
+    yield index_rows("objects", [{"size": None, "size.width": 2}, {"size.width": 2, "size": None}])
+    yield Request("POST", "/objects/_count", {"query": {"term": {"size.width": 2}}})
 
 
 def list_dump_requests() -> Iterator[Request]:

@@ -90,8 +90,9 @@ pub fn read_rewritten_row(
 ) -> Result<()> {
     let start = reader.clone();
     let json = reader.get_remainder();
-    let result = encoder
-        .push_atomically(|encoder| read_versioned_document(schema, semantics, reader, encoder));
+    let result = encoder.push_atomically(|encoder| {
+        read_object(schema, semantics, reader, encoder, Purpose::RewrittenRow)
+    });
     if result.is_ok()
         || semantics < SemanticsVersion::V3
         || !has_conflicting_spellings(schema, json.as_bytes())
@@ -176,12 +177,16 @@ enum ConflictPolicy {
     Refuse,
     /// Makes an array of them.
     Join,
+    /// Keeps an object instead of a `null`, and refuses any other pair.
+    OmitNull,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Document,
     Patch,
+    /// See [`read_rewritten_row`].
+    RewrittenRow,
     /// A document whose new fields are only stored.
     UnindexedFields,
 }
@@ -194,12 +199,9 @@ fn read_object(
     encoder: &mut MembersEncoder<'_>,
     purpose: Purpose,
 ) -> Result<()> {
-    let stores_new_fields = purpose == Purpose::UnindexedFields;
     let start = reader.clone();
     encoder
-        .push_atomically(|encoder| {
-            read_members(schema, semantics, reader, encoder, stores_new_fields)
-        })
+        .push_atomically(|encoder| read_members(schema, semantics, reader, encoder, purpose))
         .or_else(|error| {
             // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
             if error.kind != ErrorKind::DottedKey {
@@ -214,12 +216,13 @@ fn read_object(
                 document = JsonValue::parse_text(json)?;
             }
             let mut implied_objects = Vec::new();
-            if !expand_mapped_keys(
-                schema,
-                &mut document,
-                ConflictPolicy::Refuse,
-                &mut implied_objects,
-            )? {
+            let policy = match purpose {
+                // In a patch, the `null` would clear the object's other members.
+                Purpose::Patch | Purpose::RewrittenRow => ConflictPolicy::Refuse,
+                _ if semantics < SemanticsVersion::V3 => ConflictPolicy::Refuse,
+                _ => ConflictPolicy::OmitNull,
+            };
+            if !expand_mapped_keys(schema, &mut document, policy, &mut implied_objects)? {
                 return Err(error);
             }
             if purpose == Purpose::Patch && semantics >= SemanticsVersion::V3 {
@@ -237,7 +240,7 @@ fn read_object(
                 semantics,
                 &mut JsonReader::new(&json),
                 encoder,
-                stores_new_fields,
+                purpose,
             )
         })
 }
@@ -273,13 +276,17 @@ fn read_members(
     semantics: SemanticsVersion,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
-    stores_new_fields: bool,
+    purpose: Purpose,
 ) -> Result<()> {
-    let check_unmapped_values =
-        |name: &str, value: SourceValue<'_>| match schema.check_unmapped_values(name, value) {
-            Err(error) if stores_new_fields && error.kind == ErrorKind::UnmappedField => Ok(()),
-            result => result,
-        };
+    let stores_new_fields = purpose == Purpose::UnindexedFields;
+    // A stored row can have a scalar that an earlier version has accepted.
+    let checks_all_objects = semantics >= SemanticsVersion::V3 && purpose != Purpose::RewrittenRow;
+    let check_unmapped_values = |name: &str, value: SourceValue<'_>| match schema
+        .check_unmapped_values(name, value, checks_all_objects)
+    {
+        Err(error) if stores_new_fields && error.kind == ErrorKind::UnmappedField => Ok(()),
+        result => result,
+    };
     let mut seen_members: SmallVec<[u64; 16]> = smallvec![0; schema.members.len().div_ceil(64)];
     let mut budget = ValueBudget::new(semantics);
     let mut unmapped_names = SmallVec::<[Cow<'_, str>; 8]>::new();
@@ -504,6 +511,13 @@ fn expand_dotted_keys(
             }
             (Some((_, existing)), value) if policy == ConflictPolicy::Join => {
                 *existing = JsonValue::Array(vec![std::mem::take(existing), value])
+            }
+            (Some((_, JsonValue::Object(_))), JsonValue::Null)
+                if policy == ConflictPolicy::OmitNull => {}
+            (Some((_, existing @ JsonValue::Null)), value @ JsonValue::Object(_))
+                if policy == ConflictPolicy::OmitNull =>
+            {
+                *existing = value
             }
             (Some(_), _) => return Err(create_duplicate_key_error(&key)),
         }

@@ -1,8 +1,10 @@
 //! Results of logged operations that must stay as they were before semantics version 3.
 
+use freshdex_core::document::read_versioned_document;
+use freshdex_core::json::JsonReader;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::SemanticsVersion::{V2, V3};
-use freshdex_core::operation::SourceValue;
+use freshdex_core::operation::{MembersEncoder, SourceValue};
 use freshdex_core::search::SourceFilter;
 use freshdex_core::value::extract_field_values;
 
@@ -40,5 +42,22 @@ fn source_filter_keeps_half_of_a_surrogate_pair_only_from_version_3() {
             )
             .unwrap();
         assert_eq!(output, format!(r#"{{"a":{{"b":"{expected}"}}"#).as_bytes());
+    }
+}
+
+#[test]
+fn empty_object_refuses_a_scalar_and_null_yields_to_a_dotted_key_only_from_version_3() {
+    let body = br#"{"mappings":{"dynamic":false,"properties":{"empty":{"type":"object"},"size.width":{"type":"long"}}}}"#;
+    let schema = parse_index_definition("shop", body).unwrap().schema;
+    for (json, expected) in [
+        (r#"{"empty":1}"#, [true, false]),
+        (r#"{"size":null,"size.width":2}"#, [false, true]),
+    ] {
+        let is_accepted = |semantics| {
+            let mut encoded = Vec::new();
+            let encoder = &mut MembersEncoder::new(&mut encoded);
+            read_versioned_document(&schema, semantics, &mut JsonReader::new(json), encoder).is_ok()
+        };
+        assert_eq!([V2, V3].map(is_accepted), expected, "{json}");
     }
 }

@@ -44,6 +44,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Owned(std::mem::take(self)),
             new_fields: Some(new_fields),
+            checks_all_objects: false,
             first_integers: BTreeMap::new(),
         };
         let result = visitor.visit_object("", visitor.schema.get_root_dynamic(), document);
@@ -70,16 +71,24 @@ impl Schema {
     }
 
     /// Fails if the member `name` has a value that the mapping refuses, or with [`ErrorKind::UnmappedField`] if it has
-    /// one that the mapping must be extended for.
+    /// one that the mapping must be extended for. With `checks_all_objects`, `dynamic: false` allows no scalar for an object.
     #[inline(never)]
-    pub(crate) fn check_unmapped_values(&self, name: &str, value: SourceValue<'_>) -> Result<()> {
+    pub(crate) fn check_unmapped_values(
+        &self,
+        name: &str,
+        value: SourceValue<'_>,
+        checks_all_objects: bool,
+    ) -> Result<()> {
         let is_disabled = self
             .objects
             .get(name)
             .is_some_and(|object| !object.is_enabled);
         let mut modes = self.objects.values().filter_map(|object| object.dynamic);
+        let member_name = name.split('.').next().unwrap_or_default();
+        let checks_all_objects = checks_all_objects && self.objects.contains_key(member_name);
         if is_disabled
-            || (self.get_root_dynamic() == Dynamic::False
+            || (!checks_all_objects
+                && self.get_root_dynamic() == Dynamic::False
                 && modes.all(|mode| mode == Dynamic::False))
         {
             return Ok(());
@@ -92,6 +101,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Borrowed(self),
             new_fields: None,
+            checks_all_objects,
             first_integers: BTreeMap::new(),
         };
         visitor.visit_member("", self.get_root_dynamic(), name, &value)
@@ -102,6 +112,8 @@ struct Visitor<'a> {
     schema: Cow<'a, Schema>,
     /// `None` if the first new field is an error.
     new_fields: Option<&'a mut Vec<NewField>>,
+    /// Whether a scalar for an object is an error even under `dynamic: false`.
+    checks_all_objects: bool,
     /// The JSON text of the value that has mapped each new integer field, by path.
     first_integers: BTreeMap<String, String>,
 }
@@ -116,7 +128,7 @@ impl Visitor<'_> {
                 .iter()
                 .try_for_each(|element| self.visit_object(path, dynamic, element)),
             JsonValue::Null => Ok(()),
-            _ if dynamic == Dynamic::False => Ok(()),
+            _ if dynamic == Dynamic::False && !self.checks_all_objects => Ok(()),
             _ => Err(create_object_error(path)),
         }
     }
