@@ -15,9 +15,7 @@ processes: a gateway whose clock stood still during pauses of 0.2 s answered 11 
 No message changed. A dd3df4c voter grants the additional heartbeats, and a dd3df4c gateway gets a validity of 1 µs, so it asks for every query too. While a
 dd3df4c node is the coordinator, its clock assumption applies.
 
-**What remains.** If the coordinator and all its voters are cut off from a successor that waited for the grace, and the coordinator's clock has lost time, it answers
-until its lease ends. Release 0.1.0 had that for every replaced coordinator. Only a store request per query avoids it, which ends searches in a store outage; that was
-not built. `known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover` shows it. With a single node, there is no other voter.
+**What remains.** The coordinator and [all its voters](new-all-voters-stale-read.md) can be paused together. The case of a [single node](new-sole-voter-stale-read.md) was fixed later.
 
 **Model.** A model without clocks, outside the repository, holds for 2 nodes and 6 record versions, and for 3 nodes and 4 (47 million states). With 4 nodes it did
 not finish in 5 minutes. It has a stale read without any one of: all voters, the voters of a pending PUT, a heartbeat or GET after the request, the GET's term, no
@@ -30,7 +28,7 @@ the coordinator, without a stale or failed request.
 - `lease_clock_jumps_lose_no_write_and_reads_recover` became `clock_jumps_cause_no_stale_read_and_lose_no_write`, which reads during the jumps.
 - `busy_gateways_choose_read_timestamps_without_waiting` (TEST-7) asserted the unsafe behavior. `concurrent_reads_share_their_requests_for_a_view` replaces it.
 - The seeded defects `start-before-previous-end`, `response-before-start` and `acknowledgement-before-start` are deleted: no publication starts late any more. The
-  last two waits remain only for a dd3df4c coordinator, which the simulation cannot run.
+  last two waits remain only for a dd3df4c coordinator, and their defects have since been restored with `responses_wait_for_the_start_of_their_publication`.
 - `grant-after-claim` and `no-lease-wait` were no longer caught, and have new tests.
 
 **A mistake.** The first simulated stop made each timer sleep the lost time twice. Four of 6,000 random seeds then failed their liveness check.

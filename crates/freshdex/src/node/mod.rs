@@ -101,8 +101,8 @@ pub struct NodeArgs {
     #[arg(default_value = "10s")]
     query_timeout: Duration,
 
-    /// How long searches continue while the store does not answer. A cluster that has lost all its nodes and cache
-    /// directories waits this long before it serves again
+    /// How long searches on two or more nodes continue while the store does not answer. A cluster that has lost all its
+    /// nodes and cache directories waits this long before it serves again
     #[arg(long, env = "FRESHDEX_STORE_GRACE", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "15s")]
     store_grace: Duration,
