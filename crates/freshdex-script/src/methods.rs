@@ -80,7 +80,8 @@ impl<'a> Run<'_, 'a> {
     }
 
     fn replace_member(&mut self, name: &'a str, value: Option<Value<'a>>) {
-        if self.is_prediction && matches!(value, None | Some(Value::Null)) {
+        let is_mapped = || self.schema.find_member(name).is_some();
+        if self.is_prediction && value.is_none_or(|value| value == Value::Null && is_mapped()) {
             return;
         }
         self.members.insert(

@@ -37,6 +37,20 @@ impl Script {
             .then(|| self.member_names.iter().cloned().collect())
     }
 
+    /// Returns the only members that can decide which new fields the script writes, if they are known.
+    pub fn list_used_members(&self, schema: &Schema) -> Option<impl Iterator<Item = &str>> {
+        (!self.has_computed_members && !self.may_write_old_values(schema)).then(|| {
+            self.member_names
+                .iter()
+                .filter_map(|name| name.split('.').next())
+        })
+    }
+
+    /// Returns whether a result can have stored values that precede a change of `dynamic`.
+    fn may_write_old_values(&self, schema: &Schema) -> bool {
+        (self.calls_remove || !self.names_only_leaves(schema)) && schema.has_changed_dynamic()
+    }
+
     /// Returns a JSON object with the unmapped members that the script may set. It is `None` if the script names only
     /// mapped fields that are not objects. Fails if only a run on the row can tell.
     pub fn predict_members(
@@ -44,7 +58,7 @@ impl Script {
         schema: &Schema,
         params_json: &str,
     ) -> Result<Option<String>, ScriptError> {
-        if schema.has_changed_dynamic() && self.list_patched_members(schema).is_none() {
+        if self.may_write_old_values(schema) {
             return Err(create_argument_error(
                 "the script can write values that precede [dynamic]",
             ));
@@ -166,6 +180,15 @@ fn retain_unmapped_keys(schema: &Schema, value: &mut JsonValue<'_>, prefix: &str
             let is_unknown_object =
                 matches!(value, JsonValue::String(_)) && schema.objects.contains_key(&path);
             let is_kept = !is_unknown_object && schema.find_field(&path).is_none();
+            // Another row can give a value to what is `null` or empty for the samples.
+            if !schema.objects.contains_key(&path)
+                && value
+                    .list_elements()
+                    .iter()
+                    .all(|element| *element == JsonValue::Null)
+            {
+                *value = JsonValue::String(SAMPLE_TEXT.into());
+            }
             if is_kept {
                 retain_unmapped_keys(schema, value, &(path + "."));
             }

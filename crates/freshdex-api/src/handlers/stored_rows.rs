@@ -7,12 +7,13 @@ use freshdex_core::operation::{Condition, OperationKind, encode_operation, set_s
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::{Error, ErrorKind, Result, Version};
+use freshdex_flow::Credit;
 
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
 use crate::write::{RowRequest, StoredRows};
 
-/// If the sources exceed the limit of one read, a part of the rows has none.
+/// If the sources exceed the limit of one read or the free budget, a part of the rows has none.
 pub async fn read_stored_rows(
     api: &Api,
     index: &Index,
@@ -20,20 +21,14 @@ pub async fn read_stored_rows(
 ) -> Result<Arc<StoredRows>> {
     let mut keys = Vec::from_iter(request.keys);
     keys.sort_by_cached_key(|key| !request.scripted_keys.contains(key));
-    let mut source_count = if request.needs_sources { keys.len() } else { 0 };
-    let mut quota = SourceQuota::new(&api.response_budget, source_count)?;
-    let mut documents = loop {
-        let filter = SourceFilter {
-            limit_bytes: Some(quota.get_limit_bytes()),
-            ..SourceFilter::default()
-        };
-        match read_documents(api, index, &keys[..source_count], filter).await {
-            Err(error) if error.kind == ErrorKind::SourceLimitExceeded => match quota.raise_limit()
-            {
-                Err(error) if error.kind == ErrorKind::InvalidRequest => source_count /= 2,
-                result => result?,
-            },
-            result => break result?,
+    let needs_sources = request.needs_whole_sources || !request.member_names.is_empty();
+    let includes =
+        Vec::from_iter((request.member_names.into_iter()).filter(|_| !request.needs_whole_sources));
+    let mut source_count = if needs_sources { keys.len() } else { 0 };
+    let (mut documents, credit) = loop {
+        match read_sources(api, index, &keys[..source_count], &includes).await? {
+            Some(sources) => break sources,
+            None => source_count /= 2,
         }
     };
     let filter = SourceFilter {
@@ -41,13 +36,6 @@ pub async fn read_stored_rows(
         ..SourceFilter::default()
     };
     documents.extend(read_documents(api, index, &keys[source_count..], filter).await?);
-    drop(quota);
-    let mut credit = api.response_budget.create_credit(None);
-    let sources = documents
-        .iter()
-        .flatten()
-        .map(|document| &document.source_json);
-    credit.reserve_bytes(sources.map(|json| json.len() as u64).sum())?;
     let missing_keys = (keys.iter().zip(&documents))
         .filter(|(_, document)| request.needs_deletes && document.is_none())
         .map(|(key, _)| key.clone());
@@ -57,6 +45,40 @@ pub async fn read_stored_rows(
         documents: keys.into_iter().zip(documents).collect(),
         _credit: credit,
     }))
+}
+
+/// Returns `None` if the sources of `keys` do not fit into the budget.
+async fn read_sources(
+    api: &Api,
+    index: &Index,
+    keys: &[String],
+    includes: &[String],
+) -> Result<Option<(Vec<Option<Document>>, Credit)>> {
+    let mut credit = api.response_budget.create_credit(None);
+    if keys.is_empty() {
+        return Ok(Some((Vec::new(), credit)));
+    }
+    let Ok(mut quota) = SourceQuota::new(&api.response_budget, keys.len()) else {
+        return Ok(None);
+    };
+    let documents = loop {
+        let filter = SourceFilter {
+            includes: includes.to_vec(),
+            limit_bytes: Some(quota.get_limit_bytes()),
+            ..SourceFilter::default()
+        };
+        match read_documents(api, index, keys, filter).await {
+            Err(error) if error.kind == ErrorKind::SourceLimitExceeded => {}
+            result => break result?,
+        }
+        if quota.raise_limit().is_err() {
+            return Ok(None);
+        }
+    };
+    drop(quota);
+    let sizes = (documents.iter().flatten()).map(|document| document.source_json.len() as u64);
+    let is_reserved = credit.reserve_bytes(sizes.sum()).is_ok();
+    Ok(is_reserved.then_some((documents, credit)))
 }
 
 async fn read_documents(

@@ -224,6 +224,7 @@ pub async fn write_document(
     let requires_alias = request.parameters.get_flag("require_alias")?;
     let mut lookup = IndexLookup::default();
     let mut stored_rows = None;
+    let mut ignores_prediction = false;
     loop {
         let index = lookup.resolve_index(api, Some(name), Access::Write).await;
         if let Ok(index) = &index {
@@ -232,6 +233,7 @@ pub async fn write_document(
         let mut batch = Batch::new(create_target(api, name, &index), body_bytes, 1);
         let cost_bytes = stored_rows.as_ref().map_or(body_bytes, |_| usize::MAX);
         batch.new_fields.use_stored_rows(stored_rows);
+        batch.new_fields.ignores_prediction = ignores_prediction;
         if let Err(error) = metadata.check_alias(requires_alias, name, batch.get_index_name()) {
             metadata.set_error(error);
         }
@@ -243,7 +245,11 @@ pub async fn write_document(
         (batch, metadata) = api.body_reader.run_sized_work(cost_bytes, parse).await?;
         let result = commit_batch(request, lookup, index, &mut batch, body_bytes).await;
         let has_changed_row = batch.has_changed_row(&result);
-        if !(is_outdated(&result) || has_changed_row) || !lookup.start_repetition() {
+        let is_mispredicted = !ignores_prediction && Batch::has_unmapped_result(&result);
+        ignores_prediction |= is_mispredicted;
+        if !(is_outdated(&result) || has_changed_row || is_mispredicted)
+            || !lookup.start_repetition()
+        {
             return batch.write_single_response(&result, format);
         }
         stored_rows = batch

@@ -20,7 +20,7 @@ use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 
 use super::dry_run::ItemRequest;
 use super::new_fields::NewFields;
-use super::update::{UpdateForm, encode_update};
+use super::update::{EncodingResult, UpdateForm, encode_update};
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
@@ -299,7 +299,7 @@ fn check_update_syntax(
         UpdateForm::Mapped,
     ) {
         Err(SourceError::Item(_)) => Ok(()),
-        result => result,
+        result => result.map(drop),
     }
 }
 
@@ -310,7 +310,7 @@ fn encode_item(
     metadata: &ActionMetadata<'_>,
     item: ItemRequest<'_>,
     form: UpdateForm,
-) -> Result<(), SourceError> {
+) -> EncodingResult {
     let ItemRequest {
         key,
         condition,
@@ -341,5 +341,6 @@ fn encode_item(
         }
         Ok(reader.expect_end()?)
     })
+    .map(|()| None)
     .map_err(SourceError::from_invalid_document)
 }

@@ -15,17 +15,21 @@ use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
 use freshdex_core::operation::Condition;
 use freshdex_core::{ErrorKind, Result, Schema};
+use freshdex_script::Script;
 
-use super::Action;
 use super::batch::SourceError;
 use super::dry_run::{DryRun, ItemRequest, Outcome, StoredRows, UpdateParts};
-use super::update::{UpdateForm, validate_document};
+use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
+use super::{Action, InlineScript};
 
 /// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
 const MAX_STORED_PATH_BYTES: usize = 1024;
 const MAX_STORED_PATH_COUNT: usize = 1 << 16;
 
-type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> Result<(), SourceError>;
+/// Beyond this many members, whole sources are read.
+const MAX_READ_MEMBER_COUNT: usize = 64;
+
+type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> EncodingResult;
 
 /// The rows that must be read before a batch is parsed again.
 #[derive(Default)]
@@ -33,13 +37,32 @@ pub struct RowRequest {
     pub keys: BTreeSet<String>,
     /// Those of `keys` that a script with an unmapped value changes. Their sources are read first.
     pub scripted_keys: BTreeSet<String>,
-    pub needs_sources: bool,
+    /// The members that the batch's scripts use.
+    pub member_names: BTreeSet<String>,
+    pub needs_whole_sources: bool,
     /// Whether the versions of remembered deletes can decide what an item writes.
     pub needs_deletes: bool,
 }
 
+impl RowRequest {
+    fn add_script(&mut self, schema: &Schema, script: &Script) {
+        match script.list_used_members(schema) {
+            Some(names) if self.member_names.len() <= MAX_READ_MEMBER_COUNT => {
+                for name in names {
+                    if !self.member_names.contains(name) {
+                        self.member_names.insert(name.to_owned());
+                    }
+                }
+            }
+            _ => self.needs_whole_sources = true,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct NewFields {
+    /// Whether apply has found a new field that the prediction of the batch's only item, a script, had missed.
+    pub ignores_prediction: bool,
     extended_schema: Option<Box<Schema>>,
     /// One element per item that adds a field.
     pub documents: Vec<Vec<NewField>>,
@@ -50,7 +73,7 @@ pub struct NewFields {
     pub(super) dry_run: Option<Box<DryRun>>,
 }
 
-fn is_unmapped(result: &Result<(), SourceError>) -> bool {
+fn is_unmapped(result: &EncodingResult) -> bool {
     matches!(result, Err(SourceError::Item(error)) if error.is_unmapped_field())
 }
 
@@ -82,23 +105,27 @@ impl NewFields {
         &mut self,
         schema: &Schema,
         item: ItemRequest<'_>,
-        mut encode: impl FnMut(&Schema, UpdateForm) -> Result<(), SourceError>,
+        mut encode: impl FnMut(&Schema, UpdateForm) -> EncodingResult,
     ) -> Result<UpdateForm, SourceError> {
-        let result = encode(
-            self.extended_schema.as_deref().unwrap_or(schema),
-            UpdateForm::Mapped,
-        );
+        let result = match self.ignores_prediction {
+            true => Err(create_prediction_error()),
+            false => encode(
+                self.extended_schema.as_deref().unwrap_or(schema),
+                UpdateForm::Mapped,
+            ),
+        };
         if let Some(request) = &mut self.row_request {
             request.needs_deletes |= matches!(
                 item.condition,
                 Condition::External(_) | Condition::ExternalOrEqual(_)
             );
-            // Any script can decide what a later item of its row writes. A false positive only reads more.
-            request.needs_sources = request.needs_sources
-                || (item.action == Action::Update && item.source.contains("\"script\""));
+            // Any script can decide what a later item of its row writes.
+            if let Ok(Some(script)) = &result {
+                request.add_script(schema, script);
+            }
         }
         if self.dry_run.is_none() && !matches!(result, Err(SourceError::Item(_))) {
-            return result.map(|()| UpdateForm::Mapped);
+            return result.map(|_| UpdateForm::Mapped);
         }
         self.resolve_item(schema, item, result, &mut encode)
     }
@@ -109,14 +136,14 @@ impl NewFields {
         &mut self,
         schema: &Schema,
         item: ItemRequest<'_>,
-        result: Result<(), SourceError>,
+        result: EncodingResult,
         encode: ItemEncoder<'_>,
     ) -> Result<UpdateForm, SourceError> {
         let is_mapped = result.is_ok();
         // An invalid value fails an update only if it is written.
         let depends_on_row = is_unmapped(&result)
             || matches!(result, Err(SourceError::Item(_))) && has_unused_part(item);
-        if !depends_on_row || self.request_row(item) {
+        if !depends_on_row || self.request_row(schema, item) {
             result?;
         }
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
@@ -133,7 +160,7 @@ impl NewFields {
                 |schema, new_fields| add_all_fields(schema, item, new_fields),
                 |schema| {
                     let schema = schema.map_err(SourceError::from_invalid_document)?;
-                    encode(schema, UpdateForm::Whole).map(|()| UpdateForm::Whole)
+                    encode(schema, UpdateForm::Whole).map(|_| UpdateForm::Whole)
                 },
             )?,
             Some(Outcome::Refused) => encode_mapped_parts(
@@ -171,7 +198,7 @@ impl NewFields {
     }
 
     /// Returns whether the row of `item` is read before its fields are mapped.
-    fn request_row(&mut self, item: ItemRequest<'_>) -> bool {
+    fn request_row(&mut self, schema: &Schema, item: ItemRequest<'_>) -> bool {
         let Some(request) = self
             .row_request
             .as_mut()
@@ -193,8 +220,10 @@ impl NewFields {
         request.needs_deletes |=
             parts.script.is_some() && item.index > 0 && item.source.contains("_version");
         // A condition still holds after an earlier patch that is a `noop`.
-        request.needs_sources |=
-            parts.script.is_some() || (item.condition != Condition::None && item.index > 0);
+        request.needs_whole_sources |= item.condition != Condition::None && item.index > 0;
+        if let Some(Ok(inline)) = parts.script.map(InlineScript::parse_value) {
+            request.add_script(schema, &inline.script);
+        }
         true
     }
 
@@ -298,8 +327,8 @@ fn encode_mapped_parts(
     encode: ItemEncoder<'_>,
 ) -> Result<UpdateForm, SourceError> {
     match encode(schema, UpdateForm::Whole) {
-        Err(SourceError::Item(_)) => encode(schema, partial_form).map(|()| partial_form),
-        result => result.map(|()| UpdateForm::Whole),
+        Err(SourceError::Item(_)) => encode(schema, partial_form).map(|_| partial_form),
+        result => result.map(|_| UpdateForm::Whole),
     }
 }
 

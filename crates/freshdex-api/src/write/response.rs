@@ -160,6 +160,11 @@ impl Batch {
         first_result.is_some_and(|result| self.items[0].form.is_outdated(result))
     }
 
+    /// Returns whether the only item is a script whose result has a field that is not mapped yet.
+    pub(crate) fn has_unmapped_result(result: &BatchResult) -> bool {
+        (result.iter().flatten().flatten()).any(|result| UpdateForm::Whole.is_outdated(result))
+    }
+
     /// Returns the status of each applied item, and the error of each other.
     pub(crate) fn list_statuses(
         &self,

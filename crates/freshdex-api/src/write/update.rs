@@ -1,5 +1,7 @@
 //! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
 
+use std::sync::Arc;
+
 use freshdex_core::document::{
     check_document_size, encode_document, read_patch, read_rewritten_row, read_versioned_document,
 };
@@ -11,7 +13,7 @@ use freshdex_core::operation::{
 };
 use freshdex_core::search::SourceFilter;
 use freshdex_core::{Error, ErrorKind, Schema, Version};
-use freshdex_script::ScriptCall;
+use freshdex_script::{Script, ScriptCall};
 use serde::de::IgnoredAny;
 
 use super::ActionMetadata;
@@ -25,6 +27,9 @@ use crate::search::apply_source_option;
 /// Apply matches each wildcard pattern against each key of the row, and has no deadline.
 const MAX_WILDCARD_PATTERN_COUNT: usize = 64;
 const MAX_WILDCARD_PATTERN_BYTES: usize = 4096;
+
+/// The script of an encoded item, if it has one.
+pub(super) type EncodingResult = Result<Option<Arc<Script>>, SourceError>;
 
 /// How an update is logged. No form stores an unmapped value under `dynamic: true`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -106,7 +111,7 @@ pub(super) fn encode_update(
     metadata: &ActionMetadata<'_>,
     item: ItemRequest<'_>,
     form: UpdateForm,
-) -> Result<(), SourceError> {
+) -> EncodingResult {
     let ItemRequest {
         key,
         condition,
@@ -122,7 +127,7 @@ pub(super) fn encode_update(
         has_body_condition: metadata.has_body_condition,
         ..UpdateOptions::default()
     };
-    let mut script = Vec::new();
+    let (mut script, mut compiled) = (Vec::new(), None);
     encode_operation(output, OperationKind::Update, condition, key, |encoder| {
         options.read_body(schema, semantics, source, encoder)?;
         options.validate_combination(condition)?;
@@ -133,7 +138,7 @@ pub(super) fn encode_update(
             .encode_upsert(schema, semantics, encoder)
             .map_err(SourceError::from_invalid_document)?;
         if let Some(value) = &options.script {
-            script = encode_script(schema, semantics, value, source, &options)?;
+            (script, compiled) = encode_script(schema, semantics, value, source, &options)?;
         }
         Ok::<(), SourceError>(())
     })?;
@@ -155,7 +160,7 @@ pub(super) fn encode_update(
             } else {
                 OperationKind::Update
             };
-            return encode_operation(output, kind, condition, key, |_| Ok(()));
+            return encode_operation(output, kind, condition, key, |_| Ok(())).map(|()| None);
         }
         (_, true) => set_operation_kind(output, operation_offset, OperationKind::Upsert),
         (_, false) => {}
@@ -171,7 +176,7 @@ pub(super) fn encode_update(
         };
         extension.append_to(output, operation_offset);
     }
-    Ok(())
+    Ok(compiled)
 }
 
 fn check_wildcard_patterns(filter: &SourceFilter) -> Result<(), Error> {
@@ -197,18 +202,25 @@ fn encode_script(
     value: &JsonValue<'_>,
     body_json: &str,
     options: &UpdateOptions<'_>,
-) -> Result<Vec<u8>, SourceError> {
+) -> Result<(Vec<u8>, Option<Arc<Script>>), SourceError> {
     let script = InlineScript::parse_member(value, body_json)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
     if options.form == UpdateForm::Mapped && script.may_add_field(schema, semantics) {
-        let error = Error::new(ErrorKind::UnmappedField, "the script may add a field");
-        return Err(SourceError::from_invalid_document(error));
+        return Err(create_prediction_error());
     }
     let call = ScriptCall {
         runs_on_upsert: options.is_upsert_scripted,
         ..script.create_call()
     };
-    Ok(call.encode_call())
+    Ok((call.encode_call(), Some(script.script)))
+}
+
+/// Returns the error that makes the row of a script decide its new fields.
+pub(super) fn create_prediction_error() -> SourceError {
+    SourceError::from_invalid_document(Error::new(
+        ErrorKind::UnmappedField,
+        "the script may add a field",
+    ))
 }
 
 pub fn validate_document(

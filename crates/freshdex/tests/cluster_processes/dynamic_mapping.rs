@@ -337,10 +337,24 @@ async fn unwritten_values_of_a_bulk_of_large_rows_map_no_field() -> Result<()> {
         bulk += &format!("{}\n{update}\n", json!({"update": {"_id": key}}));
     }
     assert_eq!(
-        client.post_json("/shop/_bulk", bulk).await?["errors"],
+        client
+            .post_json(
+                "/shop/_bulk",
+                bulk.replace("if (", "def source = ctx._source; if (")
+            )
+            .await?["errors"],
         false
     );
     assert_eq!(get_field_type(client, "shop", "price").await?, Value::Null);
+    // A script with literal names needs no large member, so even the last row can add its field.
+    client
+        .post_json("/shop/_update/9", json!({"doc": {"stock": 0}}))
+        .await?;
+    assert_eq!(
+        client.post_json("/shop/_bulk", bulk).await?["errors"],
+        false
+    );
+    assert_eq!(get_field_type(client, "shop", "price").await?, "long");
     Ok(())
 }
 
@@ -400,8 +414,7 @@ async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
     let client = &cluster.get_clients()[0];
     let body = json!({"mappings": {"properties": {"raw": {"enabled": false}}}});
     client.send_request(Method::PUT, "/shop", body).await?;
-    let source =
-        json!({"offers": [{"price": 1}], "tags": ["red"], "stock": 2, "raw": {"count": 7}});
+    let source = json!({"offers": [{"price": 1}], "tags": ["red"], "stock": 2, "raw": {"count": 7, "sizes": [7]}});
     for (script, path) in [
         ("$.offers[0].a = 7", "offers.a"),
         ("$.offers.add(['b': 7])", "offers.b"),
@@ -411,10 +424,17 @@ async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
         ("$.f = 7 / ($.stock - 1)", "f"),
         ("$.g = $.raw.count", "g"),
         ("$[$.tags[0]] = 7", "red"),
+        ("$.h = $.stock > 1 ? 7 : null", "h"),
+        ("$.i = []; $.i.addAll($.raw.sizes)", "i"),
     ] {
         client.post_json("/shop/_doc/1", &source).await?;
         let body = json!({"script": script.replace('$', "ctx._source")});
-        client.post_json("/shop/_update/1", body).await?;
+        client
+            .post_json(
+                "/shop/_bulk",
+                format!("{}\n{body}\n", json!({"update": {"_id": 1}})),
+            )
+            .await?;
         let body = json!({"query": {"term": {path: 7}}});
         assert_eq!(
             client.post_json("/shop/_count", body).await?["count"],
@@ -422,6 +442,9 @@ async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
             "{script}"
         );
     }
+    let body = json!({"script": "ctx._source[ctx._source.stock > 1 ? 'added' : 'stock'] = 7"});
+    client.post_json("/shop/_update/1", body).await?;
+    assert_eq!(get_field_type(client, "shop", "added").await?, "long");
     Ok(())
 }
 
