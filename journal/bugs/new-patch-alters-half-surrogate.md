@@ -1,4 +1,4 @@
-# A patch turned `"\ud83d"` in another member of its object into U+FFFD
+# A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)
 
 **Found by** a tester, as a lead. A client that cuts a string within an emoji stores half of a surrogate pair. `_source` returned it until
 another member of the same object was patched.

@@ -550,3 +550,28 @@ async fn scripts_and_searches_keep_the_dotted_keys_that_precede_their_mapping() 
     }
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the bulk cannot add the field")]
+async fn known_issue_script_in_a_bulk_cannot_add_a_field_whose_name_a_branch_decides() {
+    let (_directory, options) = create_options(1, &[]).unwrap();
+    let cluster = Cluster::start(options).await.unwrap();
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await.unwrap();
+    let lines = [
+        json!({"index": {"_id": 1}}),
+        json!({"stock": 2}),
+        json!({"update": {"_id": 1}}),
+        json!({"script": "ctx._source[ctx._source.stock > 1 ? 'added' : 'stock'] = 7"}),
+    ];
+    let mut errors = Vec::new();
+    for [action, source] in lines.as_chunks().0 {
+        let response = client.post_json("/shop/_bulk", format!("{action}\n{source}\n"));
+        errors.push(response.await.unwrap()["errors"].take());
+    }
+    assert_eq!(errors[0], false);
+    assert_eq!(
+        errors[1], false,
+        "known issue: the bulk cannot add the field"
+    );
+}
