@@ -15,6 +15,9 @@ const MIN_FREE_FRACTION: f64 = 1.0 / 16.0;
 const WINDOW_FRACTION: f64 = 1.0 / 8.0;
 /// A process that survives this long without growth, or above a limit that nothing enforces, is not about to be killed.
 pub(super) const SURVIVAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Whatever enforces a limit kills a process within `ENFORCEMENT_TIMEOUT` once it exceeds that by this fraction.
+const MAX_EXCESS_FRACTION: f64 = 1.0 / 16.0;
+const ENFORCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct IndexGrowth {
     account: Arc<AllocationAccount>,
@@ -31,6 +34,10 @@ pub(super) struct GrowthAttribution {
     previous_heap_bytes: Option<u64>,
     /// When any memory was last free.
     last_free_time: Option<Time>,
+    /// The total memory at `last_free_time`.
+    limit_bytes: f64,
+    /// When the heap last exceeded `limit_bytes` by at most `MAX_EXCESS_FRACTION`.
+    last_compliant_time: Time,
 }
 
 impl GrowthAttribution {
@@ -56,10 +63,15 @@ impl GrowthAttribution {
         self.attribute_growth(now, growth_bytes as f64, total_bytes * WINDOW_FRACTION);
         if usage.free_bytes > 0 {
             self.last_free_time = Some(now);
+            self.limit_bytes = total_bytes;
+        }
+        if usage.heap_bytes as f64 <= self.limit_bytes * (1.0 + MAX_EXCESS_FRACTION) {
+            self.last_compliant_time = now;
         }
         let is_recent = |time: Time| now.saturating_sub(time) < SURVIVAL_TIMEOUT;
         let is_exhausted = (usage.free_bytes as f64) < total_bytes * MIN_FREE_FRACTION
-            && self.last_free_time.is_some_and(is_recent);
+            && self.last_free_time.is_some_and(is_recent)
+            && now.saturating_sub(self.last_compliant_time) < ENFORCEMENT_TIMEOUT;
         let growing_indexes = self
             .indexes
             .iter()

@@ -92,6 +92,18 @@ fn index_that_takes_the_last_memory_twice_is_quarantined() {
 }
 
 #[test]
+fn kill_far_above_the_limit_counts_only_if_it_is_prompt() {
+    let prompt_kill = |process: &TestProcess| _ = process.allocate_memory(1, 1500);
+    assert_eq!(list_quarantined(2, prompt_kill), [1]);
+    let later_kill = |process: &TestProcess| {
+        process
+            .allocate_memory(1, 1500)
+            .advance_time(Duration::from_secs(1))
+    };
+    assert!(list_quarantined(2, later_kill).is_empty());
+}
+
+#[test]
 fn other_kills_and_clean_stops_quarantine_nothing() {
     let scenarios: [fn(&TestProcess); 6] = [
         |process| _ = process.allocate_memory(1, 900),
