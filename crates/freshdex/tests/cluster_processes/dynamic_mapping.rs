@@ -575,3 +575,26 @@ async fn known_issue_script_in_a_bulk_cannot_add_a_field_whose_name_a_branch_dec
         "known issue: the bulk cannot add the field"
     );
 }
+
+#[tokio::test]
+async fn unused_branch_maps_no_field_of_an_object_that_its_bulk_adds() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await?;
+    client.post_json("/shop/_doc/2", json!({})).await?;
+    let lines = [
+        json!({"update": {"_id": 1}}),
+        json!({"doc": {}, "upsert": {"offer": {"stock": 1}}}),
+        json!({"update": {"_id": 2}}),
+        json!({"script": "if (ctx._source.offer != null) ctx._source.offer.price = 0"}),
+    ];
+    let bulk = lines.map(|line| format!("{line}\n")).concat();
+    assert_eq!(
+        client.post_json("/shop/_bulk", bulk).await?["errors"],
+        false
+    );
+    let mappings = client.get_json("/shop/_mapping").await?.to_string();
+    assert!(!mappings.contains("price"), "{mappings}");
+    Ok(())
+}
