@@ -4,9 +4,11 @@
 
 **Cause.** `choose_successor` omits the draining node, which still has the shard open.
 
-**Fix.** A draining node with the shard open replaces an owner that is blocked, cannot PUT or is gone. It then keeps the shard until a third node serves it, or the standby's exclusion ends.
+**Fix.** A draining node with the shard open replaces an owner that is blocked, cannot PUT or is gone. It then keeps the shard until a third node serves it, or the standby's exclusion ends. Without a third node, it tries the standby again after 3, 6, 12 s and so on.
 The tester's script now shows a pause of 2.1 s instead of 18.6 s.
 
 **Tests.** `draining_node_replaces_its_successor_that_cannot_read_the_store` failed before. `draining_node_keeps_its_shard_until_another_node_can_take_it_over` covers two nodes, and no standby.
 
-**Cost.** With two nodes, such a drain takes at least the exclusion period of 30 s.
+**First attempt.** It lacked those retries, so a fault of 3 s delayed a drain on two nodes by 30 s: `drain_to_the_only_other_node_ends_soon_after_its_fault`.
+
+**Cost.** Each failed retry pauses writes for about 2 s.

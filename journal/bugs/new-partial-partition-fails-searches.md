@@ -9,6 +9,6 @@ its pings get no answer. All messages of a call take one route, because a probe 
 
 **Rejected, not built.** Failing the node's readiness check: clients without a load balancer would still get 503. Moving the replicas: that takes a download.
 
-**Tests.** `search_succeeds_in_a_partial_partition` fails without the relay. So does the rolling restart with its earlier, partial partition.
+**Tests.** `search_succeeds_in_a_partial_partition` fails without the relay. So does `majority_serves_during_a_rolling_restart_in_a_partial_partition`, which is that first form.
 
 **Cost.** It needs cluster version 3. The first call over each broken path can wait 1.5 s, after which a search starts again. Relayed replies use the coordinator's link.

@@ -28,6 +28,7 @@ pub struct Process {
     panics_in_next_query: AtomicBool,
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
+    flush_delay: Mutex<Duration>,
     delayed_job_count: Mutex<u64>,
     clock_error: Arc<Mutex<ClockError>>,
 }
@@ -57,6 +58,7 @@ impl Process {
             pause_count: Mutex::new(0),
             panics_in_next_query: false.into(),
             job_start_time: Instant::now().into(),
+            flush_delay: Mutex::default(),
             delayed_job_count: Mutex::new(0),
             clock_error: Arc::default(),
         };
@@ -113,6 +115,11 @@ impl Process {
     /// Blocks the thread pools for `duration`, while the control loop keeps running.
     pub fn block_jobs(&self, duration: Duration) {
         *self.job_start_time.lock() = Instant::now() + duration;
+    }
+
+    /// Delays each later job of the flush pools, as a slow cache disk does.
+    pub fn set_flush_delay(&self, delay: Duration) {
+        *self.flush_delay.lock() = delay;
     }
 
     /// Returns how many jobs [`Self::block_jobs`] has delayed.
@@ -190,7 +197,10 @@ impl Environment for Process {
     }
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
-        let start_time = *self.job_start_time.lock();
+        let mut start_time = *self.job_start_time.lock();
+        if matches!(pool, Pool::Flush | Pool::UrgentFlush) {
+            start_time = start_time.max(Instant::now() + *self.flush_delay.lock());
+        }
         if start_time <= Instant::now() {
             return self.environment.spawn_job(pool, job);
         }

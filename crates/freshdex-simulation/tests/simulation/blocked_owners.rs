@@ -168,8 +168,21 @@ fn lost_table_file_causes_no_further_epoch_or_replica() {
     });
 }
 
-/// Applies `fault` to the owner's uploads of table files, and returns whether the index takes writes 25 s later.
+/// Applies `fault` to the owner's uploads of table files.
 fn is_writable_with_upload_fault(seed_count: u64, fault: StoreFault) -> bool {
+    is_writable_with_fault(seed_count, |fixture| {
+        let machine = fixture.owner.process.machine;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, move |request| {
+            let is_upload =
+                request.method == Method::Put && request.object_kind == ObjectKind::TableFile;
+            (request.machine == machine && is_upload).then_some(fault)
+        });
+    })
+}
+
+/// Returns whether the index takes writes 25 s after `start_fault`.
+fn is_writable_with_fault(seed_count: u64, start_fault: impl Fn(&Fixture) + Sync) -> bool {
     let config = NodeConfig {
         freeze_bytes: 8 << 10,
         ..create_node_config()
@@ -178,13 +191,8 @@ fn is_writable_with_upload_fault(seed_count: u64, fault: StoreFault) -> bool {
     for standby_count in 0..2 {
         let topology = create_topology(3, standby_count);
         run_directed_with_config(seed_count, topology, &config, async |fixture| {
-            let (machine, gateway) = (fixture.owner.process.machine, fixture.choose_other_node());
-            let store = &fixture.workload.cluster.store;
-            store.add_rule(FAULT_DURATION, move |request| {
-                let is_upload =
-                    request.method == Method::Put && request.object_kind == ObjectKind::TableFile;
-                (request.machine == machine && is_upload).then_some(fault)
-            });
+            let gateway = fixture.choose_other_node();
+            start_fault(fixture);
             for step in 0..300 {
                 let write = fixture.workload.send_write(&gateway);
                 if step >= 250 {
@@ -192,6 +200,7 @@ fn is_writable_with_upload_fault(seed_count: u64, fault: StoreFault) -> bool {
                 }
                 sleep(SECOND / 10).await;
             }
+            fixture.owner.process.set_flush_delay(Duration::ZERO);
             sleep(FAULT_DURATION).await;
             Ok(())
         });
@@ -212,4 +221,16 @@ fn owner_with_slow_flushes_is_replaced() {
             StoreFault::DelayRequest(delay_seconds * SECOND)
         ));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an owner with a slow disk keeps its shard")]
+fn known_issue_owner_with_a_slow_disk_is_not_replaced() {
+    assert!(
+        is_writable_with_fault(1, |fixture| fixture
+            .owner
+            .process
+            .set_flush_delay(3 * SECOND)),
+        "known issue: an owner with a slow disk keeps its shard"
+    );
 }
