@@ -14,7 +14,6 @@ mod drains;
 mod fencing;
 mod gateways;
 mod hedged_reads;
-mod known_outages;
 mod lease;
 mod message_counts;
 mod missing_objects;

@@ -27,7 +27,7 @@ fn is_download(request: &StoreRequest) -> bool {
 }
 
 impl Fixture {
-    pub(crate) fn spawn_drain(&self, machine: usize) {
+    fn spawn_drain(&self, machine: usize) {
         let cluster = self.workload.cluster.clone();
         tokio::spawn(async move { cluster.drain_node(machine).await });
     }
