@@ -100,6 +100,16 @@ def list_object_requests() -> Iterator[Request]:
     yield Request("POST", "/objects/_count", {"query": {"term": {"size.width": 2}}})
 
 
+def list_copy_target_requests() -> Iterator[Request]:
+    """The target of a dynamic template's `copy_to` is mapped by the first copied value."""
+    for number, (pattern, target) in enumerate([("*", "all"), ("c*", "all"), ("c*", "all.words")]):
+        rule = {"match": pattern, "match_mapping_type": "string", "mapping": {"type": "keyword", "copy_to": target}}
+        yield create_index(f"copies-{number}", {"dynamic_templates": [{"strings": rule}]})
+        for rows in [[{"color": "red"}, {"category": "red"}], [{"city": "red"}, {target: "red"}]]:
+            yield index_rows(f"copies-{number}", rows)
+            yield Request("POST", f"/copies-{number}/_count", {"query": {"term": {target: "red"}}})
+
+
 def list_dump_requests() -> Iterator[Request]:
     """elasticdump copies `replication.type`, which OpenSearch adds to the settings of every index."""
     yield Request("PUT", "/dumped", {"settings": {"index": {"replication": {"type": "DOCUMENT"}}}})
@@ -116,4 +126,5 @@ def list_client_cases() -> Iterator[Request]:
     yield from list_template_requests()
     yield from list_template_override_requests()
     yield from list_object_requests()
+    yield from list_copy_target_requests()
     yield from list_dump_requests()

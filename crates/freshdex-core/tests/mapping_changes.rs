@@ -254,3 +254,24 @@ fn strict_object_without_fields_of_format_version_1_still_takes_any_member() {
         assert!(!is_accepted(r#"{"size":{"color":"red"}}"#));
     }
 }
+
+fn assert_document_is_mapped(mappings: Value, document: &str) {
+    let mut schema = create_definition(json!({"mappings": mappings})).schema;
+    let document = JsonValue::parse_text(document).unwrap();
+    let result = schema.apply_change(|schema| schema.add_fields_of(&document, &mut Vec::new()));
+    assert!(result.is_ok(), "known issue: {result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_new_key_with_a_trailing_dot_is_refused() {
+    assert_document_is_mapped(json!({}), r#"{"Model No.":"A1"}"#);
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_dynamic_template_cannot_copy_to_a_mapped_top_level_keyword() {
+    let rule = json!({"mapping": {"type": "keyword", "copy_to": "all"}});
+    let mappings = json!({"dynamic_templates": [{"strings": rule}], "properties": {"all": {"type": "keyword"}}});
+    assert_document_is_mapped(mappings, r#"{"color":"red"}"#);
+}

@@ -223,9 +223,24 @@ pub(super) fn expect_pattern<'v>(value: &'v JsonValue<'_>, parameter: &str) -> R
 /// Finds a mapped field.
 pub(super) fn find_field<'a>(schema: &'a Schema, name: &str) -> Result<(FieldId, &'a Field)> {
     let field_id = (schema.find_field(name)).ok_or_else(|| {
-        Error::invalid_request(format!("field [{name:.300}] is not in the mapping"))
+        Error::invalid_request(match is_stored_only(schema, name) {
+            true => format!(
+                "searching field [{name:.300}] is not supported: it is only stored, because it has [enabled: false] or \
+                 a template gave it the type [ip], [geo_point], [half_float] or [nested]"
+            ),
+            false => format!("field [{name:.300}] is not in the mapping"),
+        })
     })?;
     Ok((field_id, schema.get_field(field_id)))
+}
+
+/// Returns whether `name` is a disabled object, or is below one.
+pub(super) fn is_stored_only(schema: &Schema, name: &str) -> bool {
+    let parents = name.match_indices('.').map(|(length, _)| &name[..length]);
+    (parents
+        .chain([name])
+        .map_while(|path| schema.objects.get(path)))
+    .any(|object| !object.is_enabled)
 }
 
 /// Like [`find_field`], but returns a placeholder of `type_name` for a field that a dynamic mapping does not have yet.

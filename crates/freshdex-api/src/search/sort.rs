@@ -14,7 +14,7 @@ use freshdex_core::{Error, FieldId, Result, Schema};
 
 use super::date_math::RequestClock;
 use super::operand::OperandParser;
-use super::query::{Options, find_field_or_placeholder};
+use super::query::{Options, find_field_or_placeholder, is_stored_only};
 use crate::limits::{MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
 
@@ -98,7 +98,8 @@ fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> 
         "_score" => SortTarget::Score,
         "_id" | "_doc" => SortTarget::Key,
         _ if let Some(field_id) = unmapped_type.and_then(find_placeholder_id)
-            && schema.find_field(name).is_none() =>
+            && schema.find_field(name).is_none()
+            && !is_stored_only(schema, name) =>
         {
             SortTarget::Field(field_id)
         }

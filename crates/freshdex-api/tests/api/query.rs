@@ -9,7 +9,7 @@ use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result};
 use serde_json::{Value, json};
 
-use crate::harness::create_definition;
+use crate::harness::{TestServer, create_definition};
 
 fn parse_query(query: &Value) -> Result<Query> {
     Ok(parse_search_body(
@@ -425,5 +425,26 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
     ] {
         let message = parse_query(&query).unwrap_err().message;
         assert!(message.contains(cause), "expected [{cause}] in [{message}]");
+    }
+}
+
+#[tokio::test]
+async fn search_of_a_stored_only_field_names_the_unsupported_types() {
+    let server = TestServer::start().await;
+    let body =
+        r#"{"mappings":{"properties":{"client.address":{"type":"object","enabled":false}}}}"#;
+    server
+        .send_request("PUT /logs", body)
+        .await
+        .expect_json(200);
+    for body in [
+        r#"{"query":{"term":{"client.address":"a"}}}"#,
+        r#"{"query":{"exists":{"field":"client"}}}"#,
+        r#"{"query":{"exists":{"field":"*.address"}}}"#,
+        r#"{"sort":{"client.address.port":{"unmapped_type":"long"}}}"#,
+        r#"{"aggs":{"clients":{"terms":{"field":"client.address"}}}}"#,
+    ] {
+        let response = server.send_request("POST /logs/_search", body).await;
+        response.assert_error(400, "[geo_point]");
     }
 }

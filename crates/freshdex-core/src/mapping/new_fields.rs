@@ -46,6 +46,7 @@ impl Schema {
             new_fields: Some(new_fields),
             checks_all_objects: false,
             first_integers: BTreeMap::new(),
+            is_in_copy_target: false,
         };
         let result = visitor.visit_object("", visitor.schema.get_root_dynamic(), document);
         *self = visitor.schema.into_owned();
@@ -103,6 +104,7 @@ impl Schema {
             new_fields: None,
             checks_all_objects,
             first_integers: BTreeMap::new(),
+            is_in_copy_target: false,
         };
         visitor.visit_member("", self.get_root_dynamic(), name, &value)
     }
@@ -116,6 +118,8 @@ struct Visitor<'a> {
     checks_all_objects: bool,
     /// The JSON text of the value that has mapped each new integer field, by path.
     first_integers: BTreeMap<String, String>,
+    /// A copied value is not copied again, so it maps no further target.
+    is_in_copy_target: bool,
 }
 
 impl Visitor<'_> {
@@ -195,10 +199,10 @@ impl Visitor<'_> {
         let Some((first_value, later_values)) = values.split_first() else {
             return Ok(true);
         };
-        let Some(new_fields) = &mut self.new_fields else {
+        if self.new_fields.is_none() {
             let message = format!("field [{path:.300}] is not in the mapping");
             return Err(Error::new(ErrorKind::UnmappedField, message));
-        };
+        }
         let rules = &self.schema.dynamic_rules;
         let mapping_json = match (value, rules.choose_vector_mapping(path)?) {
             (JsonValue::Array(_), Some(json)) => Some(json),
@@ -214,10 +218,12 @@ impl Visitor<'_> {
         };
         let field = NewField {
             path: path.to_owned(),
-            mapping_json,
+            mapping_json: self.map_copy_targets(path, mapping_json, value)?,
         };
         self.schema.to_mut().add_new_field(&field)?;
-        new_fields.push(field);
+        if let Some(new_fields) = &mut self.new_fields {
+            new_fields.push(field);
+        }
         if let Some(field_id) = self.schema.find_field(path)
             && matches!(
                 self.schema.get_field(field_id).kind,
@@ -228,6 +234,32 @@ impl Visitor<'_> {
                 .insert(path.to_owned(), first_value.to_string());
         }
         Ok(true)
+    }
+
+    /// Maps the unmapped `copy_to` targets of the new field `path` by `value`. Returns its mapping without a copy to itself.
+    fn map_copy_targets(
+        &mut self,
+        path: &str,
+        mapping_json: String,
+        value: &JsonValue<'_>,
+    ) -> Result<String> {
+        let mut mapping = JsonValue::parse_text(&mapping_json)?;
+        let Some(copy_to) = mapping.find_member_mut("copy_to") else {
+            return Ok(mapping_json);
+        };
+        let mut targets = copy_to.list_elements().to_vec();
+        targets.retain(|target| target.get_scalar_text() != Some(path));
+        for target in targets.iter().filter_map(JsonValue::get_scalar_text) {
+            if !self.is_in_copy_target && self.schema.find_field(target).is_none() {
+                self.is_in_copy_target = true;
+                self.visit_member("", self.schema.get_root_dynamic(), target, value)?;
+                self.is_in_copy_target = false;
+            }
+        }
+        if targets.len() < copy_to.list_elements().len() {
+            *copy_to = JsonValue::Array(targets);
+        }
+        Ok(mapping.to_string())
     }
 
     /// Fails if a later object of an array has a fraction that would have given the new field `path` another type.

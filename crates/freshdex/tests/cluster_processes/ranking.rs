@@ -68,6 +68,7 @@ impl Shop {
     async fn list_first_pages_across_maintenance(
         &self,
         max_word_count: usize,
+        sort: &[&str],
     ) -> Result<[Vec<Value>; 3]> {
         let mut random = StdRng::seed_from_u64(1);
         let mut create_row = |_| {
@@ -101,7 +102,7 @@ impl Shop {
             for search_type in ["query_then_fetch", "dfs_query_then_fetch"] {
                 let path = format!("/shop/_search?search_type={search_type}");
                 for query in &queries {
-                    let body = json!({"query": query, "sort": ["_score", "_id"], "size": 3, "_source": false});
+                    let body = json!({"query": query, "sort": sort, "size": 3, "_source": false});
                     pages.push(self.client.post_json(&path, body).await?["hits"].take());
                 }
             }
@@ -296,7 +297,7 @@ async fn check_pages_by_price(create_row: fn(usize) -> Value) -> Result<()> {
 async fn score_cursor_is_the_same_after_a_flush_and_a_purge() -> Result<()> {
     let [first, flushed, purged] = Shop::create_index()
         .await?
-        .list_first_pages_across_maintenance(6)
+        .list_first_pages_across_maintenance(6, &["_score", "_id"])
         .await?;
     assert_eq!([&flushed, &purged], [&first; 2]);
     Ok(())
@@ -305,7 +306,9 @@ async fn score_cursor_is_the_same_after_a_flush_and_a_purge() -> Result<()> {
 #[tokio::test]
 async fn score_cursor_of_long_texts_is_the_same_after_a_flush_and_a_purge() -> Result<()> {
     let shop = Shop::create_index().await?;
-    let [first, flushed, purged] = shop.list_first_pages_across_maintenance(200).await?;
+    let [first, flushed, purged] = shop
+        .list_first_pages_across_maintenance(200, &["_score", "_id"])
+        .await?;
     assert_eq!([&flushed, &purged], [&first; 2]);
     Ok(())
 }
@@ -383,4 +386,15 @@ async fn known_issue_knn_pages_differ_across_a_merge_and_a_restart() {
         list_second_pages(&shop).await.unwrap() == expected,
         "known issue: a merge changes the neighbors"
     );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a flush changes the scores")]
+async fn known_issue_flush_changes_the_scores_of_pages_without_a_second_sort_key() {
+    let shop = Shop::create_index().await.unwrap();
+    let [first, flushed, _] = shop
+        .list_first_pages_across_maintenance(6, &[])
+        .await
+        .unwrap();
+    assert!(first == flushed, "known issue: a flush changes the scores");
 }

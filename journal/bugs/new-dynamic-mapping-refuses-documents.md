@@ -1,0 +1,14 @@
+# Dynamic mapping refuses some documents that OpenSearch accepts (open)
+
+**Found by** the shop tester. Each case is a 400, also in `dd3df4c`.
+
+| Case | Cause | Status |
+|---|---|---|
+| A dynamic template copies to an unmapped field | Only mapped targets were accepted | Fixed: the copied value maps the target in the same change, and a copy of a field to itself is dropped |
+| It is the first to copy to a mapped top-level field other than `text` | Rows may store that field only in its column, so a second source would alter their `_source` | Open. It needs a stored mark on the field from its creation on. No fix has been tried |
+| A new key ends with a dot | OpenSearch indexes it without the dot | Open. Patches, scripts and replays would have to follow one more spelling of a field. No fix has been tried |
+
+**Tests.** `list_copy_target_requests` of the differential test, `known_issue_new_key_with_a_trailing_dot_is_refused` and
+`known_issue_dynamic_template_cannot_copy_to_a_mapped_top_level_keyword`.
+
+**Cost.** None.
