@@ -1,5 +1,6 @@
 """Fixed requests in forms that only some clients send."""
 
+import zlib
 from collections.abc import Iterator
 
 from catalog_cases import create_index, index_rows, search_rows
@@ -110,6 +111,36 @@ def list_copy_target_requests() -> Iterator[Request]:
             yield Request("POST", f"/copies-{number}/_count", {"query": {"term": {target: "red"}}})
 
 
+def list_limit_requests() -> Iterator[Request]:
+    yield create_index("limits", {})
+    yield index_rows("limits", [{"title": f"w{number}", "stock": number} for number in [1, 599, 1099, 65_535, 70_000]])
+    for count in [1100, 65_536]:
+        yield search_rows("limits", {"terms": {"title": [f"w{number}" for number in range(count)]}})
+    yield search_rows("limits", {"bool": {"should": [{"match": {"title": f"w{number}"}} for number in range(600)]}})
+    yield search_rows("limits", {"match": {"title": " ".join(f"w{number}" for number in range(1100))}})
+    for field_name in ["stock", "title.keyword"]:
+        options: list[Json] = [{"size": 2**31 - 1}, {"include": []}]
+        for option in options:
+            body = {"size": 0, "aggs": {"values": {"terms": {"field": field_name, **option}}}}
+            yield Request("POST", "/limits/_search", body)
+    yield Request("POST", "/limits/_search", {"_source": ""})
+    yield Request("POST", "/limits/_search?_source=")
+    yield Request("POST", "/limits/_count", zlib.compress(b'{"query":{"term":{"stock":1}}}', wbits=-15), "deflate")
+    yield Request("POST", "/limits/_bulk", [{"index": {"_id": "new", "pipeline": "_none", "routing": ""}}, {}])
+
+
+def list_alias_removal_requests() -> Iterator[Request]:
+    yield create_index("removal-1", {}, aliases={"removed": {}})
+    yield create_index("removal-2", {})
+    target = {"index": "removal-2", "alias": "removed"}
+    for actions in [
+        [{"remove": {"index": "removal-*", "alias": "removed", "must_exist": True}}],
+        [{"add": target}, {"remove": {**target, "must_exist": False}}],
+    ]:
+        yield Request("POST", "/_aliases", {"actions": actions})
+        yield Request("GET", "/_alias/removed")
+
+
 def list_dump_requests() -> Iterator[Request]:
     """elasticdump copies `replication.type`, which OpenSearch adds to the settings of every index."""
     yield Request("PUT", "/dumped", {"settings": {"index": {"replication": {"type": "DOCUMENT"}}}})
@@ -127,4 +158,6 @@ def list_client_cases() -> Iterator[Request]:
     yield from list_template_override_requests()
     yield from list_object_requests()
     yield from list_copy_target_requests()
+    yield from list_limit_requests()
+    yield from list_alias_removal_requests()
     yield from list_dump_requests()

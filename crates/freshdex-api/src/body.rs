@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use freshdex_core::Error;
 use freshdex_flow::{Credit, CreditPool};
 use freshdex_runtime::{contain_panic, is_panic_contained};
@@ -228,7 +228,15 @@ fn select_decoder(content_encoding: Option<&str>) -> Result<Option<CreateDecoder
     match content_encoding.map(str::to_ascii_lowercase).as_deref() {
         None | Some("identity") => Ok(None),
         Some("gzip" | "x-gzip") => Ok(Some(|body| Box::new(MultiGzDecoder::new(body.reader())))),
-        Some("deflate" | "zlib") => Ok(Some(|body| Box::new(ZlibDecoder::new(body.reader())))),
+        Some("deflate" | "zlib") => Ok(Some(|body| match body[..] {
+            // Some clients omit the header of RFC 1950.
+            [method, flags, ..]
+                if method & 0x0f != 8 || u16::from_be_bytes([method, flags]) % 31 != 0 =>
+            {
+                Box::new(DeflateDecoder::new(body.reader()))
+            }
+            _ => Box::new(ZlibDecoder::new(body.reader())),
+        })),
         Some(encoding) => {
             let reason = format!(
                 "Content-Encoding [{encoding:.100}] is not supported, expected gzip or deflate"

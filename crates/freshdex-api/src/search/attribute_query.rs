@@ -19,6 +19,9 @@ use super::query::{
 use crate::limits::{MAX_TERM_COUNT, check_limit};
 use crate::metrics::RequestClass;
 
+/// This many values of a `terms` query on a text field form one clause.
+const TEXT_VALUES_PER_CLAUSE: usize = 128;
+
 fn create_range(
     field_id: FieldId,
     lower: Option<Bound<Scalar>>,
@@ -123,13 +126,25 @@ impl QueryParser<'_> {
         let (field_id, _) = self.find_searchable_field(name)?;
         let mut scalars = Vec::with_capacity(values.len());
         let mut clauses = Vec::new();
+        let mut text_tokens = Vec::new();
         for value in values {
             match self.create_term_query(name, value)? {
                 Query::Terms { values, .. } => scalars.extend(values),
+                Query::Match { tokens, .. } => text_tokens.extend(tokens),
                 Query::MatchNone => {}
                 clause => self.count_clauses(1).map(|()| clauses.push(clause))?,
             }
         }
+        self.count_clauses(text_tokens.len().div_ceil(TEXT_VALUES_PER_CLAUSE))?;
+        clauses.extend(
+            text_tokens
+                .chunks(TEXT_VALUES_PER_CLAUSE)
+                .map(|tokens| Query::Match {
+                    field_id,
+                    tokens: tokens.to_vec(),
+                    minimum_match_count: 1,
+                }),
+        );
         let terms = (!scalars.is_empty()).then_some(Query::Terms {
             field_id,
             values: scalars,

@@ -290,7 +290,11 @@ pub fn apply_source_option(
         for element in value.list_elements() {
             let parts =
                 expect_pattern(element, key)?.split(|character| is_from_url && character == ',');
-            patterns.extend(parts.filter(|part| !part.is_empty()).map(str::to_owned));
+            patterns.extend(
+                parts
+                    .filter(|part| !is_from_url || !part.is_empty())
+                    .map(str::to_owned),
+            );
             check_limit("patterns of [_source]", patterns.len(), MAX_PATTERN_COUNT)?;
         }
         Ok(patterns)

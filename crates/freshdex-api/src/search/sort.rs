@@ -5,6 +5,7 @@
 
 use freshdex_core::date::Rounding;
 use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::METADATA_FIELDS;
 use freshdex_core::number::{Decimal, scale_saturating};
 use freshdex_core::placeholder::find_placeholder_id;
 use freshdex_core::schema::{Field, FieldKind};
@@ -99,6 +100,7 @@ fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> 
         "_id" | "_doc" => SortTarget::Key,
         _ if let Some(field_id) = unmapped_type.and_then(find_placeholder_id)
             && schema.find_field(name).is_none()
+            && !METADATA_FIELDS.contains(&name)
             && !is_stored_only(schema, name) =>
         {
             SortTarget::Field(field_id)

@@ -326,7 +326,8 @@ impl QueryParser<'_> {
                 }
             },
         );
-        self.count_clauses(tokens.len())?;
+        // The first token was counted as its clause.
+        self.count_clauses(tokens.len().saturating_sub(1))?;
         let first_position = tokens.first().map_or(0, |&(position, _)| position);
         tokens
             .iter_mut()

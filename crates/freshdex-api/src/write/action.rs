@@ -206,6 +206,8 @@ impl<'a> ActionMetadata<'a> {
             // A patch or a script is evaluated at apply, so it never conflicts with a concurrent one.
             "retry_on_conflict" => drop(value.expect_integer(name, 0..=u32::MAX)?),
             "require_alias" => self.requires_alias = Some(value.expect_boolean(name)?),
+            "routing" if value.get_scalar_text() == Some("") => {}
+            "pipeline" if value.get_scalar_text() == Some("_none") => {}
             "routing" | "pipeline" => {
                 self.set_error(create_unsupported_error(name, self.action.get_name()));
             }

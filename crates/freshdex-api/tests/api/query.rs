@@ -380,7 +380,7 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
             "needs [query]",
         ),
         (
-            json!({"match": {"title": "a ".repeat(1024)}}),
+            json!({"match": {"title": "a ".repeat(1025)}}),
             "limit of 1024",
         ),
         (
@@ -447,4 +447,12 @@ async fn search_of_a_stored_only_field_names_the_unsupported_types() {
         let response = server.send_request("POST /logs/_search", body).await;
         response.assert_error(400, "[geo_point]");
     }
+}
+
+#[tokio::test]
+async fn unmapped_type_does_not_hide_an_unsupported_sort_by_metadata() {
+    let server = TestServer::start().await;
+    let body = r#"{"sort":{"_seq_no":{"unmapped_type":"long"}}}"#;
+    let response = server.send_request("POST /shop/_search", body).await;
+    response.assert_error(400, "[_seq_no]");
 }

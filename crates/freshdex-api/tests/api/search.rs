@@ -233,7 +233,7 @@ async fn invalid_search_option_is_refused_by_name() {
             "no doc_values",
         ),
         (
-            with_aggregation(json!({"terms": {"field": "brand", "size": 65_536}})),
+            with_aggregation(json!({"terms": {"field": "brand", "size": 1_u64 << 31}})),
             "[size]",
         ),
         (

@@ -163,8 +163,28 @@ impl AliasTable {
                             |name: &str| matches_name(pattern, name) && selected.contains(name);
                         let removed_count = table.remove_aliases(self, &index_names, is_removed);
                         change_count += removed_count;
+                        let has_alias = |index_name: &&String| {
+                            self.0[*index_name].keys().any(|name| is_removed(name))
+                        };
                         match (removed_count, must_exist) {
-                            (0, Some(true)) => return Err(create_absent_error(pattern)),
+                            (_, Some(true))
+                                if removed_count == 0 || !index_names.iter().all(has_alias) =>
+                            {
+                                return Err(create_absent_error(pattern));
+                            }
+                            // This also removes an alias that an earlier action has added.
+                            (_, Some(false))
+                                if is_selected(&action.aliases, |other| {
+                                    matches_name(other, pattern)
+                                }) =>
+                            {
+                                for &index_name in &index_names {
+                                    table
+                                        .0
+                                        .get_mut(index_name)
+                                        .map(|aliases| aliases.remove(pattern));
+                                }
+                            }
                             (0, None) => absent_pattern = Some(pattern),
                             _ => {}
                         }

@@ -43,7 +43,7 @@ const DEFAULT_DELETE_RETENTION: DeleteRetention = DeleteRetention {
 };
 
 /// Names that neither a mapping nor a document may use at the top level.
-pub(crate) const METADATA_FIELDS: [&str; 7] = [
+pub const METADATA_FIELDS: [&str; 7] = [
     "_id",
     "_index",
     "_source",

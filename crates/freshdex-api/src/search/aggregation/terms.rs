@@ -27,11 +27,18 @@ pub(super) fn parse_terms(parser: &mut AggregationParser<'_, '_>) -> Result<Aggr
     let [include, exclude] = ["include", "exclude"].map(|key| {
         options
             .take_optional(key)
+            // As in OpenSearch, only a keyword has an empty set of values.
+            .filter(|value| {
+                matches!(operands.field.kind, FieldKind::Keyword { .. })
+                    || !value.list_elements().is_empty()
+            })
             .map(|value| parse_term_set(operands, key, value))
     });
     Ok(AggregationKind::Terms(Terms {
         bucket_limit: size.map_or(Ok(DEFAULT_TERMS_SIZE), |size| {
-            size.expect_integer("size", 1..=MAX_BUCKET_COUNT)
+            // The merge fails if that many buckets exist.
+            size.expect_integer("size", 1..=i32::MAX as u32)
+                .map(|size| size.min(MAX_BUCKET_COUNT + 1))
         })?,
         order: parser.take_order(&[
             TermsOrder::CountDescending,
