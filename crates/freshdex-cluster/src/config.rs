@@ -19,6 +19,8 @@ pub struct NodeConfig {
     pub duplicates_wal_puts: bool,
     /// A shard's memtables are frozen at this size, and writes slow down at six times this size.
     pub freeze_bytes: u64,
+    /// Writes are refused while the memtables of all replicas on this node exceed this size.
+    pub max_unflushed_bytes: u64,
     /// A shard's memtables are frozen at this age, which also bounds WAL replay.
     pub freeze_interval: Duration,
     /// Writes are refused while a shard's runs exceed this size, and slow down from two thirds of it.
@@ -48,6 +50,7 @@ impl Default for NodeConfig {
             wal_interval: None,
             duplicates_wal_puts: false,
             freeze_bytes: 128 << 20,
+            max_unflushed_bytes: 8 << 30,
             freeze_interval: Duration::from_secs(10),
             max_merge_backlog_bytes: 3 << 30,
             max_pending_write_bytes: 64 << 20,

@@ -13,6 +13,7 @@ use super::reclamation::Reclamation;
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
 use super::storage::scrubber::scrub_files;
+use super::unflushed_budget::UnflushedShare;
 use super::utilization::ApplyUtilization;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::Watermark;
@@ -44,6 +45,7 @@ pub(super) struct Engine {
     pub statistics: ShardStatistics,
     /// Of the batches that `history` keeps until a flush. Writes that change little make them larger than the memtables.
     unflushed_log_bytes: u64,
+    unflushed_share: UnflushedShare,
     /// Of the last received freeze.
     freeze_timestamp: Timestamp,
     /// Everything up to it is applied.
@@ -87,6 +89,10 @@ impl Engine {
             statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
             storage,
             unflushed_log_bytes: 0,
+            unflushed_share: UnflushedShare::new(
+                events.host.unflushed_totals.clone(),
+                context.config.max_unflushed_bytes,
+            ),
             freeze_timestamp: Timestamp::ZERO,
             applied: None,
             read_timestamp: Timestamp::ZERO,
@@ -228,6 +234,12 @@ impl Engine {
             .storage
             .shard
             .get_statistics(context.read_clock_timestamp());
+        // An empty memtable has a size too, which no flush releases.
+        self.unflushed_share
+            .set_size(match self.unflushed_log_bytes {
+                0 => 0,
+                _ => self.get_unflushed_bytes(),
+            });
         if let Some(writer) = &mut self.writer {
             self.reclamation.check_memory(context, writer);
         }
@@ -280,6 +292,12 @@ impl Engine {
         self.count_log_bytes_after(self.freeze_timestamp)
     }
 
+    /// Returns whether the node needs this replica's memory, and no flush is about to release it.
+    pub(super) fn exceeds_memory_share(&self) -> bool {
+        self.unflushed_share.needs_flush()
+            && self.get_active_log_bytes() >= self.unflushed_log_bytes
+    }
+
     /// Returns the size of the memtables or of their batches, whichever is larger.
     fn get_unflushed_bytes(&self) -> u64 {
         (self.statistics.tiers.memtable_bytes).max(self.unflushed_log_bytes)
@@ -317,6 +335,7 @@ impl Engine {
             self.get_unflushed_bytes() as f32
                 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
                 - 1.0,
+            self.unflushed_share.get_pressure(),
             tiers.run_bytes as f32 / config.max_merge_backlog_bytes as f32 * 3.0 - 2.0,
             self.statistics.source_count as f32 / MAX_SOURCE_COUNT * 3.0 - 2.0,
         ];

@@ -25,6 +25,7 @@ use super::stall::StallMonitor;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
 use super::storage::preload::Preloads;
+use super::unflushed_budget::UnflushedTotals;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::config::NodeConfig;
 use crate::flow::throttle::TransferThrottle;
@@ -44,6 +45,7 @@ pub(crate) struct ReplicaHost {
     pub pins: Pins,
     pub(super) preloads: Preloads,
     pub(super) retained_snapshots: RetainedSnapshots,
+    pub(super) unflushed_totals: Arc<UnflushedTotals>,
     pub query_permits: Semaphore,
     /// The memory of the hits and buckets of running searches, also of those that this node merges.
     pub search_memory: Arc<CreditPool>,
@@ -83,6 +85,7 @@ impl ReplicaHost {
             pins: Pins::default(),
             preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
+            unflushed_totals: Arc::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             candidate_cache: CandidateCache::new(
                 context.config.max_search_state_bytes as usize / 16,

@@ -24,6 +24,7 @@ mod stall;
 pub(crate) mod storage;
 pub(crate) mod store_comparison;
 mod stream;
+mod unflushed_budget;
 mod utilization;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -157,6 +157,7 @@ impl Owner {
         }
         let is_due = is_memtable_full(&engine.statistics, context.config.freeze_bytes)
             || engine.get_active_log_bytes() >= context.config.freeze_bytes
+            || engine.exceeds_memory_share()
             || engine.statistics.needs_freeze
             || self
                 .freeze_deadline

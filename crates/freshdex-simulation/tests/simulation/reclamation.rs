@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
+use freshdex_core::ErrorKind;
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::ShardOperations;
+use freshdex_simulation::catalog_changes;
 use freshdex_simulation::cluster::{Cluster, create_node_config};
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
@@ -170,6 +172,12 @@ fn long_flush_interval_does_not_delay_the_purge() {
     });
 }
 
+fn count_log_bytes(cluster: &Cluster) -> usize {
+    let mut segments = cluster.store.list_objects();
+    segments.retain(|path, _| path.contains("/wal/"));
+    segments.values().map(|segment| segment.len()).sum()
+}
+
 #[test]
 fn writes_that_change_no_row_cause_flushes_and_backpressure() {
     const FREEZE_BYTES: usize = 1 << 20;
@@ -200,12 +208,68 @@ fn writes_that_change_no_row_cause_flushes_and_backpressure() {
                 }
             }
             sleep(5 * SECOND).await;
-            let mut segments = cluster.store.list_objects();
-            segments.retain(|path, _| path.contains("/wal/"));
-            let log_bytes: usize = segments.values().map(|segment| segment.len()).sum();
+            let log_bytes = count_log_bytes(&cluster);
             ensure!(
                 log_bytes <= max_memtable_count * FREEZE_BYTES,
                 "the log has {log_bytes} bytes with freeze_bytes {FREEZE_BYTES}"
+            );
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn unflushed_writes_of_many_shards_stay_within_the_limit_of_their_node() {
+    const LIMIT_BYTES: usize = 8 << 20;
+    let config = NodeConfig {
+        freeze_bytes: 128 << 20,
+        max_unflushed_bytes: LIMIT_BYTES as u64,
+        freeze_interval: 3600 * SECOND,
+        ..create_node_config()
+    };
+    let body = br#"{"settings": {"number_of_shards": 16}, "mappings": {"dynamic": false}}"#;
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, config.clone(), 1);
+            cluster.wait_until_green().await?;
+            let (gateway, definition) = (
+                cluster.choose_gateway().await,
+                parse_index_definition("pages", body)?,
+            );
+            let creation =
+                gateway.call_node(|node| async move { node.create_index(definition).await });
+            let index = creation.await.context("the gateway was killed")??;
+            let (are_flushes_blocked, max_bytes) =
+                [(false, LIMIT_BYTES / 2), (true, LIMIT_BYTES * 5 / 4)][seed as usize];
+            cluster.store.add_rule(3600 * SECOND, move |request| {
+                let is_manifest = request.object_kind == ObjectKind::Manifest;
+                (is_manifest && are_flushes_blocked).then_some(StoreFault::Hold)
+            });
+            let load = gateway.call_node(|node| async move {
+                let source = serde_json::json!({"html": "x".repeat(LIMIT_BYTES / 64)});
+                for key in (0..3 * 64).map(|number| number.to_string()) {
+                    catalog_changes::write_rows(
+                        &node,
+                        &index,
+                        OperationKind::Index,
+                        &[&key],
+                        &source,
+                    )
+                    .await?;
+                }
+                Ok::<_, freshdex_core::Error>(())
+            });
+            let error_kind = load
+                .await
+                .context("the gateway was killed")?
+                .err()
+                .map(|error| error.kind);
+            sleep(5 * SECOND).await;
+            let log_bytes = count_log_bytes(&cluster);
+            ensure!(log_bytes <= max_bytes, "the logs have {log_bytes} bytes");
+            ensure!(
+                error_kind == are_flushes_blocked.then_some(ErrorKind::Overloaded),
+                "{error_kind:?}"
             );
             Ok(())
         })

@@ -81,7 +81,7 @@ pub struct NodeArgs {
     duplicate_wal_puts: bool,
 
     /// Flush a shard's memtables when they or their WAL have this size. A shard holds up to twelve times as much while
-    /// flushes are slow
+    /// flushes are slow, and all shards together a quarter of the memory
     #[arg(long, env = "FRESHDEX_MEMTABLE_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(1..=1024))]
     #[arg(default_value_t = (NodeConfig::default().freeze_bytes >> 20) as u32)]
     memtable_mib: u32,
@@ -164,6 +164,7 @@ impl NodeArgs {
             wal_interval: self.wal_interval,
             duplicates_wal_puts: self.duplicate_wal_puts,
             freeze_bytes: u64::from(self.memtable_mib) << 20,
+            max_unflushed_bytes: (self.api.memory_bytes / 4).max(256 << 20),
             freeze_interval: self.flush_interval,
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
             query_timeout: self.query_timeout,
