@@ -85,7 +85,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [A store with random delays made all nodes unready](outage-09-slow-store-unready-nodes.md)
 - [The loss of one of several store endpoints stopped all searches](outage-10-one-endpoint-outage.md)
 - [A stalled reader of the log stopped the node](outage-11-blocked-log-pipe.md)
-- [Changes of mappings and aliases wait while a split loads (open)](outage-12-split-blocks-catalog-changes.md)
+- [Changes of mappings and aliases waited while a split loaded](outage-12-split-blocks-catalog-changes.md)
 - [A field that is added during a split makes writes wait for a reload of the children](outage-13-field-added-during-split.md)
 - [A split of an index with 490 string fields stops writes for 10 s](outage-14-wide-mapping-split.md)
 - [A large bulk never committed while another client added fields](outage-15-bulk-starved-by-new-fields.md)
@@ -108,7 +108,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [The intermediate state of one search killed a node](limit-07-search-state.md)
 - [The JSON trees of `pretty`, `filter_path` and request bodies killed a node](limit-08-json-trees.md)
 - [Open scrolls, their pages and other unsent responses were outside the budgets](limit-09-scrolls-and-unsent-responses.md)
-- [Adding thousands of fields causes elections (open)](limit-10-mapping-change-stalls-coordinator.md)
+- [Adding thousands of fields caused elections](limit-10-mapping-change-stalls-coordinator.md)
 - [Highlighting ignored `timeout`, and blocked other clients](limit-11-highlight-deadline.md)
 - [A `write` key bypassed the mapping with the parameters of a restore](limit-12-restore-parameters.md)
 - [Waits kept their connection slots after the client had gone](limit-13-abandoned-waits.md)
@@ -125,75 +125,97 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 
 - [A write that its client had abandoned replaced that client's later writes](new-abandoned-write.md)
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
+- [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
 - [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
+- [A bulk with an unmapped field saw half of another batch](new-bulk-sees-half-batch.md)
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
+- [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
+- [Twelve statements of the manual contradicted others](new-contradictions-in-the-manual.md)
 - [`freshdex dev` sometimes failed with "Address already in use"](new-dev-port-race.md)
 - [A seal of release 0.1.0 falsely proved a loss](new-distant-version-1-seal.md)
 - [Documents at the limits of size and depth failed](new-documents-at-their-limits.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
-- [A drain to a standby that cannot read the store stops writes (open)](new-drain-to-blocked-standby.md)
+- [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
 - [A drain waited for the change by query of a killed node](new-drain-waits-for-killed-task.md)
 - [`replication.type` was refused, and `filter_path` ignored an escaped dot](new-dump-setting-and-escaped-dot.md)
+- [Dynamic mapping refuses some documents that OpenSearch accepts (open)](new-dynamic-mapping-refuses-documents.md)
 - [A store that briefly hid its objects left shards red until an operator acted](new-empty-listing-needs-operator.md)
-- [A slow owner keeps a shard whose standby is excluded (open)](new-excluded-standby-keeps-slow-owner.md)
+- [A slow owner keeps a shard whose standby is excluded](new-excluded-standby-keeps-slow-owner.md)
 - [An export widened the mode of the file that it replaced](new-export-output-file.md)
-- [A passing store fault can require a confirmed repair (open)](new-false-repair-marker.md)
-- [Health is briefly red while the coordinator drains (open)](new-health-red-in-coordinator-drain.md)
+- [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
+- [Pages by `from` in the default order overlap across a flush (open)](new-from-pages-across-flush.md)
+- [Health was briefly red while the coordinator drained](new-health-red-in-coordinator-drain.md)
 - [`--help` printed a key in `FRESHDEX_URL`](new-help-shows-key.md)
 - [An id in exponent notation added a row instead of replacing one](new-import-exponent-id.md)
 - [An all-null Parquet column changed a field's proposed type](new-import-null-column-type.md)
 - [Import proposed mappings that the server refuses](new-import-refuses-own-proposal.md)
 - [An import over a slow link stopped with 408](new-import-slow-uplink.md)
+- [The failing WAL uploads of one index stopped the writes of all indexes](new-index-holds-all-permits.md)
 - [The default values of Java's high-level client were refused](new-java-default-requests.md)
+- [Two ordinary kills quarantined an index that its node was serving](new-kills-quarantine-serving-index.md)
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
-- [A segment that replaces a seal is replayed by a takeover before the next flush (open)](new-late-segment-before-flush.md)
+- [A segment that replaces a seal is replayed by a takeover before the next flush](new-late-segment-before-flush.md)
 - [Deleting segments that had replaced a seal left the log without one](new-late-segments-erase-seal.md)
-- [A minority keeps the lease if a partition starts during a restart (open)](new-minority-keeps-lease-in-restart.md)
+- [Light packet loss was detected late, and shared loss was blamed on one node](new-light-packet-loss.md)
+- [A fast load of many shards exhausted a node's memory](new-many-shards-exhaust-memory.md)
+- [The size limit of a mapping failed valid items](new-mapping-size-fails-other-items.md)
+- [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
+- [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
-- [An `_msearch` on a small node refuses its own searches (open)](new-msearch-refuses-itself.md)
+- [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
 - [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
-- [Searches fail in a partial partition, with green health (open)](new-partial-partition-fails-searches.md)
-- [A patch turned `"\ud83d"` in another member of its object into U+FFFD](new-patch-alters-half-surrogate.md)
+- [Searches fail in a partial partition, with green health](new-partial-partition-fails-searches.md)
+- [A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)](new-patch-alters-half-surrogate.md)
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
-- [Failing PUTs are detected late after a store stall (open)](new-put-failure-after-store-stall.md)
-- [Small differences from OpenSearch (open)](new-remaining-small-differences.md)
+- [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
+- [Small differences from OpenSearch](new-remaining-small-differences.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
 - [Pages by a large `scaled_float` skipped rows or never ended](new-scaled-single-value-pages.md)
 - [Paging by a large `scaled_float` sum never ended](new-scaled-sum-pages.md)
 - [A 17-digit `scaling_factor` changed when the catalog was read again](new-scaling-factor-changes-on-restart.md)
 - [Pages by `_score` repeated or skipped rows across a flush](new-score-pages-across-flush.md)
 - [Pages by score skipped rows during a rolling upgrade](new-score-pages-in-upgrade.md)
+- [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
+- [A script could not add a field within an array, or one computed from its row (open)](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
 - [A script replaced half of a surrogate pair beside the value that it changed](new-script-replaces-half-surrogate.md)
-- [The aggregation results of open scrolls are outside the budgets (open)](new-scroll-keeps-aggregations.md)
+- [The aggregation results of open scrolls were outside the budgets](new-scroll-keeps-aggregations.md)
 - [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
-- [A store that is equally slow for all nodes replaces owners (open)](new-shared-slowness-replaces-owners.md)
+- [A WAL segment that could not be stored blocked its index forever](new-segment-retried-forever.md)
+- [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
+- [Small differences in limits, aliases and options](new-small-limit-differences.md)
 - [Five unlisted differences from OpenSearch in writes and reads](new-small-write-differences.md)
 - [A pause of 1.5 s ended exports and scrolls](new-snapshot-lost-in-pause.md)
-- [A sole voter answers stale reads after a pause with a stopped clock (open)](new-sole-voter-stale-read.md)
+- [A sole voter answered stale reads after a pause with a stopped clock](new-sole-voter-stale-read.md)
 - [Sorted scrolls deadlocked on their budget](new-sorted-scrolls-deadlock.md)
 - [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
+- [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
 - [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
 - [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)
+- [Some searches ignored a field that a template had disabled](new-stored-only-fields.md)
 - [A task that was reported as ended changed rows after a partition](new-task-continues-after-partition.md)
 - [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
 - [`1e999` in a template's `_meta` made `GET /_template` a 500](new-template-with-huge-number.md)
+- [Import and export needed gigabytes for repeated or absent values](new-transfer-memory.md)
 - [Truncating an open cache file ended the node with SIGBUS](new-truncated-cache-file.md)
+- [Writes that changed no row exhausted a node's memory, also at each restart](new-unchanged-rows-exhaust-memory.md)
 - [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
+- [An unused branch mapped a field of an object that its bulk added](new-unread-row-maps-unused-branch.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
-- [An unused upsert maps fields in a bulk of very large rows (open)](new-unused-upsert-of-large-rows.md)
-- [Updates can erase or miss a dotted key that precedes its mapping (open)](new-updates-of-old-dotted-keys.md)
+- [An unused upsert mapped fields in a bulk of very large rows](new-unused-upsert-of-large-rows.md)
+- [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
+- [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
