@@ -8,6 +8,7 @@ use freshdex_runtime::Time;
 
 use super::ReplicaHost;
 use super::store_comparison::{StoreClient, StoreComparison};
+use crate::catalog::INDEXES_DIRECTORY;
 
 /// For one GET or LIST of a manifest or a log.
 const READ_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -42,7 +43,11 @@ impl ReplicaHost {
         let monitor = &mut *self.stall_monitor.lock();
         let is_still_slow = has_backlog && now < monitor.slow_upload_expiry_time;
         let uploads = self.transfer_store.get_pending_writes();
-        let Some(mut upload) = uploads.find_oldest_request() else {
+        // The coordinator uploads state objects too, beside which nothing would collect a peer's probe.
+        let oldest_upload = uploads.find_oldest_request();
+        let Some(mut upload) =
+            oldest_upload.filter(|upload| upload.descriptor.path.starts_with(INDEXES_DIRECTORY))
+        else {
             return is_still_slow;
         };
         let wal_wait_start = self.control_store.find_put_wait_start();
