@@ -11,26 +11,33 @@ After a flipped bit in a posting, `_delete_by_query` deleted a row that did not 
 |---|---|
 | Any that fits into memory, indexes first | It is copied into anonymous memory when it is opened, and the copy is verified with the manifest's CRC-32. `mremap` puts the copy at the mapping's address, so no reader changes, and puts the file back when the heap needs the memory |
 | Sources and vectors without a copy | Each read verifies the payload's checksum, as patches did |
-| Indexes without a copy | A scroll or a change by query verifies the whole files of the indexes that it has used, after it has selected its rows |
+| Indexes without a copy, and the row ids of vectors | Opening the file computes a checksum per KiB, and then verifies the whole file. Each search, the marking of removed text entries and the merge planner verify a block before they first use it, and again at their end |
 | Row records and quantizers | Verified after they have been loaded |
 
 A mismatch invalidates every snapshot of the replica, which is opened again. A search is repeated; a change by query or an export fails.
 The flag also reaches pinned snapshots, which the scrubber's reopening left with the altered file. Truncating a copied file no longer raises SIGBUS.
 
 **Options that were not built.** A private file mapping whose pages are written once: truncating the file discards those pages. Copies on the heap: they cannot be released while a snapshot reads them, so a growing heap would end in the out-of-memory killer.
-Always copying the indexes: nodes whose indexes exceed their memory would stop working. Checksums per block in the three index readers: that is the way to close the remainder, and was left for lack of time.
+Always copying the indexes: nodes whose indexes exceed their memory would stop working. Verifying a block only before its use misses a change during the search, and only afterward lets decoders run on altered bytes.
+
+**The first attempt** had no block checksums. Scrolls and changes by query verified whole indexes, and plain searches still returned wrong hits.
+
+**The scrubber skips files that only a pinned snapshot has.** That let a point in time return wrong hits for as long as it lived. No answer depends on the scrubber now, so it is unchanged.
 
 **What remains.**
-- A plain search still reads an altered index that is not copied, until the scrubber passes. `known_issue_search_reads_altered_index_beyond_memory` shows it. An exact vector scan can likewise miss a row whose id was altered.
-- A payload's checksum has 16 bits. It finds every single flipped bit, and misses other damage once in 65,521.
+- A payload's checksum has 16 bits. It finds every single flipped bit, and misses other damage once in 65,521. It is verified once per use, so it misses a change between the verification and the decoding.
 
 **Tests.** `altered_source_reaches_no_answer_export_or_update_by_query`, `altered_vector_is_not_scored`, `altered_posting_deletes_no_row` and
 `search_is_unaffected_by_an_altered_or_truncated_file_that_fits_into_memory` failed before the fix. The two older tests of flipped bits now run with `--memory-mib=1`, because a node with copies never sees the flip.
+`search_does_not_read_an_altered_index_beyond_memory` and `point_in_time_does_not_read_an_altered_file_that_a_merge_has_replaced` failed before the block checksums.
+`search_is_correct_or_fails_after_a_flipped_bit_at_any_offset` runs 70 searches after a flip at every 211th byte of each kind of index, and fails with the verification turned off.
+
+A node with `--memory-mib=1` under searches and writes had 420 random cache files overwritten in part or truncated, in two runs of 100 s. It stayed up, and all 5,700 answers were right. Before, it gave 4 wrong answers and ended with SIGBUS within 36 such faults.
 
 **Cost.** Table files now count as anonymous memory, up to half of the available memory, or three quarters for indexes. Opening a file takes one more copy and checksum.
-Where indexes are not copied, opening a scroll or a change by query reads those that it uses completely.
+Block checksums take 1/256 of the size of the indexes in memory, and one more pass over each index when it is opened. A file without a copy is then also read once more completely, which lengthens a start beyond memory (not timed).
 
-`freshdex demo --duration 25s` on 32 otherwise idle AMD EPYC cores, alternately, with all files copied. Reads of files without a copy were not timed.
+`freshdex demo --duration 25s` on 32 otherwise idle AMD EPYC cores, alternately, with all files copied. This precedes the block checksums.
 
 | | Before | After |
 |---|---|---|

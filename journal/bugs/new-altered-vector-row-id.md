@@ -4,8 +4,6 @@
 
 **Cause.** A payload's checksum omits its row id, and the verification of whole files skipped files of payloads.
 
-**Fix.** A scan of vectors marks their files as used, so scrolls and changes by query verify them.
+**Fix.** At first, scrolls and changes by query verified the whole files of the vectors that they scanned, and a plain search could still miss the row. The row ids now have [block checksums](loss-16-altered-cache.md), whose entry has the cost.
 
-**Tests.** `altered_row_id_of_a_vector_deletes_no_row` failed before the fix.
-
-**Cost and remainder.** Such a scan reads uncopied vectors twice (not timed). A plain search can still miss the row, as with any altered index that has no copy.
+**Tests.** `altered_row_id_of_a_vector_changes_no_hit_and_deletes_no_row` failed before the fix.

@@ -4,9 +4,11 @@
 
 **Cause.** Reading a mapped page beyond the end of its file raises SIGBUS.
 
-**Fix, in part.** Queries now read [copies](loss-16-altered-cache.md) of the files that fit into memory, and the scrubber notices that the disk's version is short.
+**Fix.** Queries read [copies](loss-16-altered-cache.md) of the files that fit into memory. For the other mappings of the cache, a SIGBUS handler maps zeros instead.
+A handler was first rejected, because it turns a safe crash into altered bytes. So it first invalidates every open replica of the process, which reads, exports, batches, loads, flushes and merges check at their end.
+Invalidating only the file's replica was rejected on paper: a merge reads row records through another mapping than the one that it verifies, and neither knows its replica. A truncated marker of a quarantine becomes zeros and invalidates nothing.
 
-**What remains.** Files without a copy are still mapped: those that do not fit, row records outside packs, and a shard's `.apply` marker. Truncating one can end the node, which loses nothing, and a restart repairs the cache.
-A signal handler that maps zeros instead was not built: it would turn a safe crash into altered bytes for the readers of indexes.
+**Tests.** `node_repairs_truncated_files_beyond_memory_and_keeps_running` failed before the fix. `only_a_fault_in_a_registered_mapping_is_handled` covers the handler. A real read error of a disk raises the same signal, and was not tried.
 
-**Tests.** `search_is_unaffected_by_an_altered_or_truncated_file_that_fits_into_memory`, and `known_issue_truncated_file_beyond_memory_ends_the_node` for the remainder.
+**Cost.** All replicas of the node are opened again, and their pinned snapshots are lost. A truncated marker records no crash until the next start.
+A file that changes between its verification and the end of its open can still make a decoder panic, which ends the node and loses nothing.

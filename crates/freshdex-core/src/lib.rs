@@ -13,6 +13,7 @@ pub mod entry;
 pub mod error;
 pub mod export;
 pub mod function_score;
+pub mod integrity;
 pub mod json;
 pub mod mapping;
 mod name_index;

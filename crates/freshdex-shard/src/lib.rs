@@ -13,7 +13,6 @@
 mod context;
 mod directory;
 mod file_store;
-mod integrity;
 mod layout;
 mod loaded_table;
 #[cfg(all(test, feature = "loom"))]
@@ -42,7 +41,7 @@ pub use directory::{
     encode_float, hash_keyword,
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
-pub use integrity::{CopyState, CorruptionState};
+pub use freshdex_core::integrity::{CopyState, CorruptionState};
 pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, JobInputs, MergeGoal};
 pub use options::{IndexLimits, ShardOptions, StoredLimits};

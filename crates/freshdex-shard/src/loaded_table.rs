@@ -35,15 +35,17 @@ impl LoadedTable {
             remembered_deletes,
             file_totals: OpenedFileTotals::default(),
         };
-        loaded.mark_text_files(&TextChanges::new());
+        loaded.mark_text_files(&TextChanges::new())?;
         Ok(loaded)
     }
 
-    fn mark_text_files(&mut self, changes: &TextChanges) {
+    /// Fails if this or an earlier step of the load has read a corrupt file.
+    fn mark_text_files(&mut self, changes: &TextChanges) -> Result<()> {
         let flushed = self.table.manifest.flushed;
         let writer = &mut self.directory_writer;
         let point = writer.finish_batch(flushed.timestamp, flushed.version);
         writer.text_totals = self.file_totals.mark_files(&self.table, &point, changes);
+        self.table.corruption.check_corruption()
     }
 
     /// Adds the empty columns and families of the `layout` of a later schema.
@@ -75,7 +77,7 @@ impl LoadedTable {
         let table = Table::open(&layout, manifest, store, Some(&self.table))?;
         let previous = std::mem::replace(&mut self.table, Arc::new(table));
         let changes = self.apply_new_records(&layout, store, &previous)?;
-        self.mark_text_files(&changes);
+        self.mark_text_files(&changes)?;
         while self.directory_writer.reclaim_garbage() > 0 {}
         let view = self.directory_writer.get_view();
         self.remembered_deletes.retain(|entry| {

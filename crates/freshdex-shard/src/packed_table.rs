@@ -2,6 +2,7 @@
 //! the fewest whole bytes. Rows have a fixed size, so a read is one load and a row shares a cache line.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
@@ -88,6 +89,15 @@ impl<const N: usize> PackedTable<N> {
         column
             .minimum
             .wrapping_add_unsigned(u64::from_le_bytes(bytes) & column.mask)
+    }
+
+    pub fn get_content(&self) -> &Bytes {
+        &self.rows
+    }
+
+    #[inline]
+    pub fn get_row_bytes(&self, row_indexes: Range<usize>) -> &[u8] {
+        &self.rows[row_indexes.start * self.row_bytes..][..row_indexes.len() * self.row_bytes]
     }
 
     /// Prefetches the start of a row, which need not exist.

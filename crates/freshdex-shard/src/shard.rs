@@ -17,7 +17,7 @@ use crate::layout::ROWS_FAMILY;
 use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
-use crate::sources::{FamilySources, Source, SourceLists};
+use crate::sources::{Source, SourceLists};
 use crate::table::Table;
 use crate::text_removals::TextRemovals;
 use crate::timeline::Timeline;
@@ -75,13 +75,7 @@ impl Tiers {
                 let memtables = frozen
                     .filter(|source| source.get_entry_count() > 0)
                     .chain([&self.active.memtables[family_id]]);
-                let files = family.files.iter();
-                FamilySources {
-                    index_files: files
-                        .map(|file| (file.description.file.clone(), file.content.clone()))
-                        .collect(),
-                    ..family.list_sources().chain(memtables.cloned()).collect()
-                }
+                family.list_sources().chain(memtables.cloned()).collect()
             });
         SourceLists {
             families: families.collect(),

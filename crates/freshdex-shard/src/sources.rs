@@ -6,10 +6,10 @@ use freshdex_core::EntryId;
 use freshdex_text::TextSource;
 use freshdex_vector::VectorSource;
 
+use crate::CorruptionState;
 use crate::layout::FamilyId;
 use crate::ordered::{OrderedSource, PackedEntry};
 use crate::stored::{StoredSource, StoredSources};
-use crate::{CorruptionState, FileContent, FileReference};
 
 /// A memtable or a file of one family.
 #[derive(Clone)]
@@ -76,8 +76,6 @@ pub struct FamilySources {
     pub ordered: Vec<OrderedSource>,
     pub text: Vec<TextSource>,
     pub vector: Vec<VectorSource>,
-    /// The files of the family. Entries of indexes and row ids of payloads have no checksums of their own.
-    pub index_files: Vec<(FileReference, FileContent)>,
 }
 
 impl FromIterator<Source> for FamilySources {

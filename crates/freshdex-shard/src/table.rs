@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{Error, Result, Version};
 use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
@@ -112,6 +113,7 @@ impl TableFamily {
         store: &dyn FileStore,
         previous: &Self,
         flushed_version: Version,
+        corruption: &CorruptionState,
     ) -> Result<Self> {
         let mut opened = Self {
             quantizer_file: manifest.quantizer.clone(),
@@ -172,8 +174,13 @@ impl TableFamily {
                             bytes.clone(),
                             &copy_state,
                             previous,
+                            corruption,
                         )?;
                         let content = divide_content(family, &description.file, bytes, &source);
+                        // The block checksums, and all else that `source` has derived, are valid only if the file still is.
+                        if !matches!(family.kind, FamilyKind::Rows) && !copy_state.is_copied() {
+                            content.verify_file(&description.file)?;
+                        }
                         Ok((content.with_copy_state(copy_state), source))
                     };
                     let (content, source) =
@@ -200,7 +207,10 @@ impl TableFamily {
         content: Bytes,
         copy_state: &CopyState,
         previous: &Self,
+        corruption: &CorruptionState,
     ) -> Result<Source> {
+        let create_verifier =
+            |bytes| BlockVerifier::new(&description.file.name, bytes, copy_state, corruption);
         Ok(match family.kind {
             FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
                 let tables = self
@@ -209,21 +219,25 @@ impl TableFamily {
                 let mut segment = StoredSegment::open(content)?.share_symbol_table(tables);
                 segment.copy_state = copy_state.clone();
                 if !matches!(family.kind, FamilyKind::Rows) {
-                    segment = segment.scan_version_1_payloads();
+                    segment = segment
+                        .scan_version_1_payloads()
+                        .with_entry_verifier(create_verifier);
                 }
                 Source::Stored(StoredSource::Segment(Arc::new(segment)))
             }
             FamilyKind::AttributeIndex { .. } => Source::Ordered(OrderedSource::Segment(Arc::new(
-                OrderedSegment::open(content)?,
+                OrderedSegment::open(content.clone())?.with_verifier(create_verifier(content)),
             ))),
             FamilyKind::TextIndex { .. } => {
-                Source::Text(TextSource::Segment(Arc::new(TextSegment::open(content)?)))
+                let segment =
+                    TextSegment::open(content.clone())?.with_verifier(create_verifier(content));
+                Source::Text(TextSource::Segment(Arc::new(segment)))
             }
             FamilyKind::VectorIndex { .. } => {
                 let quantizer = self.quantizers[get_quantizer_name(&description.quantizer)].clone();
-                Source::Vector(VectorSource::Segment(Arc::new(VectorSegment::open(
-                    content, quantizer,
-                )?)))
+                let segment = VectorSegment::open(content.clone(), quantizer)?
+                    .with_verifier(create_verifier(content));
+                Source::Vector(VectorSource::Segment(Arc::new(segment)))
             }
         })
     }
@@ -270,6 +284,9 @@ impl Table {
                 "manifest has family {name}, which the schema does not define"
             )));
         }
+        let corruption = previous
+            .map(|table| table.corruption.clone())
+            .unwrap_or_default();
         let packs = open_packs(manifest, store, previous.map(|table| &table.packs))?;
         let unpacked_store = UnpackedStore::new(store, manifest, &packs)?;
         let empty_manifest = FamilyManifest::default();
@@ -289,15 +306,14 @@ impl Table {
                     &unpacked_store,
                     previous,
                     manifest.flushed.version,
+                    &corruption,
                 )
             });
         let table = Self {
             manifest: manifest.clone(),
             families: families.collect::<Result<_>>()?,
             packs,
-            corruption: previous
-                .map(|table| table.corruption.clone())
-                .unwrap_or_default(),
+            corruption,
         };
         if let Some(page_cache) = store.get_page_cache() {
             page_cache.add_files(&table.list_new_contents(previous));
@@ -337,6 +353,7 @@ impl Table {
                 store,
                 &TableFamily::default(),
                 self.manifest.flushed.version,
+                &self.corruption,
             )?;
             self.families.push(family);
         }

@@ -3,11 +3,14 @@
 //! Invariant: each published source is marked up to the newest published commit point. Commit points and files are both
 //! published under this module's lock. A new file is first scanned without the lock, and then gets the removals of the
 //! batches that were applied meanwhile.
+//!
+//! Marking stops at an altered block. That invalidates the replica, so no answer depends on its marks or totals.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshdex_core::Version;
+use freshdex_core::integrity::run_verified_read;
+use freshdex_core::{EntryId, Version};
 use freshdex_text::{EntryTotals, TextSource, mark_dead_entries, mark_removed_entries};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -54,7 +57,7 @@ impl TextRemovals {
             let sources = &source_lists.get_family(family_id).text;
             let totals = &mut Arc::make_mut(totals)[family_id];
             *totals += change.appended_totals;
-            *totals -= mark_removed_entries(sources, &change.removed_versions, version);
+            *totals -= mark_verified_removals(sources, &change.removed_versions, version);
         }
         if let Some(batches) = &mut *pending_changes {
             batches.push((changes, version));
@@ -83,7 +86,7 @@ impl TextRemovals {
                 for &(family_id, source) in &files {
                     if let Some(change) = changes.get(&family_id) {
                         let sources = std::slice::from_ref(source);
-                        mark_removed_entries(
+                        mark_verified_removals(
                             sources,
                             &change.removed_versions,
                             version.max(point.version),
@@ -129,7 +132,7 @@ impl OpenedFileTotals {
                     Some(mut file_totals) => {
                         let sources = std::slice::from_ref(source);
                         file_totals -=
-                            mark_removed_entries(sources, removed_versions, point.version);
+                            mark_verified_removals(sources, removed_versions, point.version);
                         file_totals
                     }
                     None => scan_file(point, family_id, source),
@@ -167,11 +170,21 @@ fn list_text_files<'a>(
 /// Marks the entries that are dead at `point`, and returns the totals of the others.
 fn scan_file(point: &CommitPoint, family_id: FamilyId, source: &TextSource) -> EntryTotals {
     let liveness = point.get_view().get_liveness(family_id);
-    mark_dead_entries(source, point.version, |entries| {
+    let find_live_entries = |entries: &[EntryId]| {
         for entry in entries {
             liveness.prefetch_row(entry.row_id);
         }
         let add_entry = |mask, &entry| mask << 1 | u64::from(liveness.is_live(entry));
         entries.iter().rev().fold(0, add_entry)
-    })
+    };
+    run_verified_read(|| mark_dead_entries(source, point.version, find_live_entries))
+        .unwrap_or_default()
+}
+
+fn mark_verified_removals(
+    sources: &[TextSource],
+    entry_versions: &[Version],
+    version: Version,
+) -> EntryTotals {
+    run_verified_read(|| mark_removed_entries(sources, entry_versions, version)).unwrap_or_default()
 }

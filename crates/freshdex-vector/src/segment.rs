@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
+use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result};
 
 use crate::Quantizer;
@@ -63,6 +64,7 @@ pub struct VectorSegment {
     ordinals: Bytes,
     entries: Bytes,
     pub(crate) outlier_cells: OutlierCells,
+    verifier: BlockVerifier,
 }
 
 impl VectorSegment {
@@ -129,11 +131,17 @@ impl VectorSegment {
             ordinals,
             entries: bytes,
             outlier_cells: OutlierCells::default(),
+            verifier: BlockVerifier::default(),
         };
         if segment.quantizer.tracks_outliers() {
             segment.find_outlier_cells();
         }
         Ok(segment)
+    }
+
+    /// `verifier` covers the opened bytes.
+    pub fn with_verifier(self, verifier: BlockVerifier) -> Self {
+        Self { verifier, ..self }
     }
 
     fn find_outlier_cells(&self) {
@@ -153,7 +161,7 @@ impl VectorSegment {
 
     /// Returns the entry at `ordinal`, which is below the entry count.
     pub fn get_entry(&self, ordinal: u32) -> EntryId {
-        decode_entry(bytemuck::pod_read_unaligned(self.get_entry_bytes(ordinal)))
+        decode_entry(self.read_value(self.get_entry_bytes(ordinal)))
     }
 
     /// Returns the file size.
@@ -182,6 +190,11 @@ impl VectorSegment {
         self.header.block_width > 1
     }
 
+    #[inline]
+    fn read_value<T: Pod>(&self, bytes: &[u8]) -> T {
+        bytemuck::pod_read_unaligned(self.verifier.verify_bytes(bytes))
+    }
+
     fn get_entry_bytes(&self, ordinal: u32) -> &[u8] {
         &self.entries[ordinal as usize * ENTRY_BYTES..][..ENTRY_BYTES]
     }
@@ -200,19 +213,20 @@ impl VectorSegment {
 
     /// Returns the ordinal of the entry whose record is at `position`.
     pub(crate) fn get_ordinal(&self, position: u32) -> u32 {
-        bytemuck::pod_read_unaligned(&self.ordinals[4 * position as usize..][..4])
+        self.read_value(&self.ordinals[4 * position as usize..][..4])
     }
 
     /// Returns the positions of `cell`.
     pub(crate) fn get_cell_range(&self, cell: usize) -> Range<u32> {
-        let [start, end] = bytemuck::pod_read_unaligned(&self.cell_starts[4 * cell..][..8]);
+        let [start, end] = self.read_value(&self.cell_starts[4 * cell..][..8]);
         start..end
     }
 
     /// Returns the bytes of the records at `positions`, whose bounds are multiples of the block width.
     pub(crate) fn get_record_bytes(&self, positions: Range<u32>) -> &[u8] {
-        &self.records[positions.start as usize * self.record_bytes
-            ..positions.end as usize * self.record_bytes]
+        let [start, end] =
+            [positions.start, positions.end].map(|position| position as usize * self.record_bytes);
+        self.verifier.verify_bytes(&self.records[start..end])
     }
 
     /// Returns a function from the index of a word to that word of the record at `position`.

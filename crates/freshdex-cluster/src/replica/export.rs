@@ -88,7 +88,9 @@ impl Request for ExportRequest {
                     Error::overloaded("the node has its limit of pending expensive queries")
                 })?;
                 let job = move || {
-                    contain_panic(|| read_page(&snapshot, cursor)).map_err(Error::internal)?
+                    let result = contain_panic(|| read_page(&snapshot, cursor));
+                    snapshot.verify_reads()?;
+                    result.map_err(Error::internal)?
                 };
                 host.runtime
                     .run_job(Pool::Scan, job)

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::integrity::run_verified_read;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
@@ -77,14 +78,9 @@ impl ReplicaHost {
             ShardRead::Match { shard_id, .. } => [*shard_id][..].into(),
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
-        let verifies_indexes = pin_id.is_some() && selects_scrolled_rows(&read);
         let get_snapshot = |shard_id| {
             if let Some(pin_id) = pin_id {
-                let snapshot = self.find_pinned_snapshot(pin_id, shard_id)?;
-                return Ok(match verifies_indexes {
-                    true => snapshot.with_index_verification(),
-                    false => snapshot,
-                });
+                return self.find_pinned_snapshot(pin_id, shard_id);
             }
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
@@ -112,7 +108,6 @@ impl ReplicaHost {
         };
         let is_short = pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
-            && !verifies_indexes
             && !pinned.expects_large_sources();
         let reads_disk = pinned.may_read_disk();
         if is_short
@@ -158,15 +153,6 @@ impl ReplicaHost {
             ErrorKind::DeadlineExceeded,
             format!("the query exceeded its deadline of {query_timeout:?}"),
         ))
-    }
-}
-
-/// Returns whether `read`, if it has a pin, can decide which rows a scroll returns or a change by query changes.
-pub(super) fn selects_scrolled_rows(read: &ShardRead) -> bool {
-    match read {
-        ShardRead::Match { .. } => true,
-        ShardRead::Rank { options, .. } => options.is_row_selection(),
-        _ => false,
     }
 }
 
@@ -223,20 +209,29 @@ impl PinnedRead {
         time_slice: Duration,
         is_abandoned: &dyn Fn() -> bool,
     ) -> Option<Result<ReadReply>> {
-        let result = contain_panic(|| self.run_time_slice(time_slice, is_abandoned));
-        let reply = result.unwrap_or_else(|message| Some(Err(Error::internal(message))))?;
+        // A further read error in its files would invalidate the replicas that have been opened since.
+        if let Err(error) = self.verify_snapshots() {
+            return Some(Err(error));
+        }
+        let result =
+            contain_panic(|| run_verified_read(|| self.run_time_slice(time_slice, is_abandoned)));
+        let result = result.unwrap_or_else(|message| Err(Error::internal(message)));
+        let reply = result.unwrap_or_else(|error| Some(Err(error)))?;
+        Some(
+            self.verify_snapshots()
+                .and(reply)
+                .map(|reply| self.finish_reply(reply)),
+        )
+    }
+
+    fn verify_snapshots(&self) -> Result<()> {
         // The replica is opened again, but a pin keeps the corrupt file.
         let kind = match self.has_pin {
             true => ErrorKind::SnapshotLost,
             false => ErrorKind::Unavailable,
         };
-        let verification = self.snapshots.iter().try_for_each(Snapshot::verify_reads);
-        Some(
-            verification
-                .map_err(|error| Error::new(kind, error.message))
-                .and(reply)
-                .map(|reply| self.finish_reply(reply)),
-        )
+        let result = self.snapshots.iter().try_for_each(Snapshot::verify_reads);
+        result.map_err(|error| Error::new(kind, error.message))
     }
 
     /// Returns `None` if the read used `time_slice` of CPU time or was abandoned. Time spent preempted does not count,

@@ -221,26 +221,3 @@ impl ReadReply {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use freshdex_core::query::Query;
-
-    use super::*;
-    use crate::replica::read::selects_scrolled_rows;
-
-    #[test]
-    fn search_without_prefetch_does_not_verify_whole_indexes() {
-        let create_read = |options| ShardRead::Rank {
-            shard_ids: vec![0],
-            request: Arc::new(SearchRequest::new(Query::MatchAll, 10)),
-            options,
-        };
-        assert!(!selects_scrolled_rows(&create_read(RankOptions::new(
-            10, 0
-        ))));
-        assert!(selects_scrolled_rows(&create_read(
-            RankOptions::for_row_selection(10, false)
-        )));
-    }
-}

@@ -132,6 +132,10 @@ impl Harness {
         &self.replicas[role as usize]
     }
 
+    pub fn get_files(&self) -> &MemoryFileStore {
+        &self.store.files
+    }
+
     pub fn get_timestamp(&self) -> Timestamp {
         self.log[self.log.len() - 1].timestamp
     }

@@ -3,6 +3,7 @@
 //! `FRESHDEX_MODEL_SEEDS` is the number of random histories and `FRESHDEX_MODEL_FIRST_SEED` the first seed.
 
 mod aggregations;
+mod altered_files;
 mod changed_rows;
 mod check;
 mod evaluate;

@@ -5,6 +5,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use freshdex_core::integrity::run_verified_read;
 use freshdex_core::{EntryId, Timestamp, Version};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -74,9 +75,10 @@ impl FileEstimator {
                 return estimate.fractions;
             }
         }
-        let sample = self
-            .sample
-            .get_or_init(|| draw_sample(state.family_id, file));
+        // The verification of its inputs fails a job that is planned from a corrupt file.
+        let sample = self.sample.get_or_init(|| {
+            run_verified_read(|| draw_sample(state.family_id, file)).unwrap_or_default()
+        });
         let fractions = evaluate_sample(sample, state);
         *cached_estimate = Some(Estimate {
             fractions,

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use freshdex_core::Result;
 
 use super::job::{JobContext, JobKind};
-use crate::FileStore;
 use crate::layout::{FamilyId, FamilyKind};
 use crate::table::TableFile;
+use crate::{CorruptionState, FileStore};
 
 /// The files that a [`Job`](super::Job) merges or moves into the base, and the vectors that it trains on or encodes.
 pub struct JobInputs {
     files: Vec<(FamilyId, TableFile)>,
     /// The job maps row records again from here.
     store: Arc<dyn FileStore>,
+    corruption: CorruptionState,
 }
 
 impl JobInputs {
@@ -21,6 +22,7 @@ impl JobInputs {
         let mut inputs = Self {
             files: Vec::new(),
             store: context.store.clone(),
+            corruption: context.table.corruption.clone(),
         };
         inputs.add_job(context, kind);
         inputs
@@ -62,6 +64,7 @@ impl JobInputs {
         for (family_id, file) in &self.files {
             file.verify_content(*family_id, &*self.store)?;
         }
-        Ok(())
+        // The job may have read another mapping of the same file.
+        self.corruption.check_corruption()
     }
 }

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
+use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use itertools::Itertools;
 
@@ -83,6 +84,7 @@ pub struct OrderedSegment {
     entries: Entries,
     fences: Fences,
     pub(super) dead_blocks: DeadBlocks,
+    verifier: BlockVerifier,
 }
 
 enum Entries {
@@ -97,6 +99,7 @@ impl OrderedSegment {
             entries,
             fences: Fences::default(),
             dead_blocks: DeadBlocks::default(),
+            verifier: BlockVerifier::default(),
         };
         segment.fences = Fences::new(segment.get_entry_count(), |ordinal| {
             widen_key(segment.get_key(ordinal))
@@ -126,6 +129,17 @@ impl OrderedSegment {
             })
     }
 
+    /// `verifier` covers the opened bytes.
+    pub fn with_verifier(self, verifier: BlockVerifier) -> Self {
+        Self { verifier, ..self }
+    }
+
+    #[inline(always)]
+    fn verify_entries(&self, table: &PackedTable<4>, ordinals: Range<usize>) {
+        self.verifier
+            .verify_lazily(|| table.get_row_bytes(ordinals));
+    }
+
     #[inline]
     pub fn get_entry_count(&self) -> usize {
         match &self.entries {
@@ -137,7 +151,10 @@ impl OrderedSegment {
     #[inline(always)]
     fn get_key(&self, ordinal: usize) -> IndexKey {
         match &self.entries {
-            Entries::File(table) => [table.get_value(ordinal, 0), table.get_value(ordinal, 1)],
+            Entries::File(table) => {
+                self.verify_entries(table, ordinal..ordinal + 1);
+                [table.get_value(ordinal, 0), table.get_value(ordinal, 1)]
+            }
             Entries::Memory(entries) => entries[ordinal].key,
         }
     }
@@ -145,7 +162,10 @@ impl OrderedSegment {
     #[inline(always)]
     pub fn get_id(&self, ordinal: usize) -> EntryId {
         match &self.entries {
-            Entries::File(table) => read_id(table, ordinal),
+            Entries::File(table) => {
+                self.verify_entries(table, ordinal..ordinal + 1);
+                read_id(table, ordinal)
+            }
             Entries::Memory(entries) => entries[ordinal].get_id(),
         }
     }
@@ -163,7 +183,10 @@ impl OrderedSegment {
     #[inline]
     pub fn append_ids(&self, ordinals: Range<usize>, ids: &mut Vec<EntryId>) {
         match &self.entries {
-            Entries::File(table) => ids.extend(ordinals.map(|ordinal| read_id(table, ordinal))),
+            Entries::File(table) => {
+                self.verify_entries(table, ordinals.clone());
+                ids.extend(ordinals.map(|ordinal| read_id(table, ordinal)))
+            }
             Entries::Memory(entries) => {
                 ids.extend(entries[ordinals].iter().map(PackedEntry::get_id))
             }

@@ -7,13 +7,11 @@ mod row;
 mod row_reader;
 mod verification;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, FieldId, IndexDefinition, Result, RowId, Schema, Version};
 use freshdex_text::{FieldSnapshot, TextSearcher, TextSource};
 use freshdex_vector::{VectorSource, VectorStore};
-use parking_lot::Mutex;
 
 pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
 pub(crate) use row::{SourceMember, is_mirrored, read_group, read_mirror, report_missing_entry};
@@ -35,8 +33,6 @@ pub struct Snapshot {
     point: CommitPoint,
     sources: Arc<SourceLists>,
     has_repeatable_scores: bool,
-    /// The families that [`Self::verify_reads`] has yet to verify, if it verifies indexes.
-    used_indexes: Option<Arc<Mutex<BTreeSet<FamilyId>>>>,
 }
 
 impl Snapshot {
@@ -51,7 +47,6 @@ impl Snapshot {
             point,
             sources,
             has_repeatable_scores: false,
-            used_indexes: None,
         }
     }
 
@@ -190,7 +185,6 @@ impl Snapshot {
                 let FamilyKind::AttributeIndex { fields, .. } = &family.kind else {
                     return None;
                 };
-                self.record_index_use(family_id);
                 let sources = &self.sources.get_family(family_id).ordered;
                 Some(AttributeIndex {
                     fields,
@@ -205,7 +199,6 @@ impl Snapshot {
         let FieldTarget::Text { index } = self.get_target(field_id) else {
             return None;
         };
-        self.record_index_use(index);
         Some(TextIndex {
             has_repeatable_scores: self.has_repeatable_scores,
             field: FieldSnapshot {
@@ -227,7 +220,6 @@ impl Snapshot {
         let FieldTarget::Vector { vectors, index } = self.get_target(field_id) else {
             return None;
         };
-        self.record_index_use(index);
         Some(VectorIndex {
             snapshot: self,
             vectors_family: vectors,
@@ -333,8 +325,6 @@ impl<'a> VectorIndex<'a> {
 
     /// Iterates over all stored vectors in file order, including those that are not live in this snapshot.
     pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryPosition<'a>, &'a [u8])> + use<'a> {
-        // The checksum of a payload does not cover its row id, which only a scan takes from this file.
-        self.snapshot.record_index_use(self.vectors_family);
         let index = *self;
         self.vectors.scan_payloads().inspect(move |(position, _)| {
             if !position.is_intact() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bumpalo::Bump;
 use bytes::{Buf, Bytes};
+use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 use super::checksum::{VerifiedPart, compute_checksum};
@@ -67,6 +68,8 @@ pub struct StoredSegment {
     mean_payload_bytes: i64,
     size_bytes: u64,
     pub copy_state: CopyState,
+    /// Covers `entries`, because the checksum of a payload omits its row id.
+    verifier: BlockVerifier,
 }
 
 impl StoredSegment {
@@ -113,8 +116,16 @@ impl StoredSegment {
             mean_payload_bytes,
             size_bytes,
             copy_state: CopyState::default(),
+            verifier: BlockVerifier::default(),
         };
         (bucket_shift < Version::BITS).then_some(segment)
+    }
+
+    pub fn with_entry_verifier(self, create_verifier: impl FnOnce(Bytes) -> BlockVerifier) -> Self {
+        Self {
+            verifier: create_verifier(self.entries.get_content().clone()),
+            ..self
+        }
     }
 
     /// Computes the checksums and the longest payload of a file of version 1. Call it right after the file has been verified.
@@ -200,7 +211,10 @@ impl StoredSegment {
 
     #[inline]
     pub fn get_entry(&self, ordinal: u32) -> EntryId {
-        let row_id = self.entries.get_value(ordinal as usize, ROW_ID_COLUMN) as RowId;
+        let index = ordinal as usize;
+        self.verifier
+            .verify_lazily(|| self.entries.get_row_bytes(index..index + 1));
+        let row_id = self.entries.get_value(index, ROW_ID_COLUMN) as RowId;
         EntryId {
             row_id,
             version: self.get_version(ordinal),

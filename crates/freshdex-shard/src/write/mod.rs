@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use bumpalo::Bump;
 use freshdex_core::batch_header::BatchHeader;
+use freshdex_core::integrity::ReadErrorMonitor;
 use freshdex_core::operation::{OperationDecoder, OperationResult, SemanticsVersion};
 use freshdex_core::schema::DeleteRetention;
 use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, Version};
@@ -252,7 +253,10 @@ impl ShardWriter {
             sources: &sources,
             semantics: SemanticsVersion::CURRENT,
         };
+        // A payload can become unreadable after it has been verified.
+        let read_errors = ReadErrorMonitor::default();
         let output = change_rows(self, context)?;
+        read_errors.check_read_errors()?;
         if std::mem::take(&mut self.rows.has_written_delta) {
             self.fold.record_delta_write(commit_timestamp);
         }

@@ -1,5 +1,8 @@
 //! A bit that flips in a local file after its verification never reaches a new file.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use bytes::Bytes;
 use freshdex_core::Timestamp;
 use freshdex_core::operation::OperationKind;
@@ -22,10 +25,22 @@ fn list_mapped_offsets(content: &[u8]) -> impl Iterator<Item = usize> + use<> {
     (0..buckets_start - ENTRY_FOOTER_BYTES).chain(buckets_start..buckets_end)
 }
 
-fn flip_bit(content: &[u8], offset: usize) -> Bytes {
-    let mut content = content.to_vec();
-    content[offset] ^= 1 << (offset % 8);
-    content.into()
+/// Replaces the file `name` by a mapping of the result, so that it can change after a replica has opened it.
+fn map_file(shard: &TestShard, name: &str) -> File {
+    let file = tempfile::tempfile().unwrap();
+    file.write_all_at(&shard.store.open_file(name).unwrap(), 0)
+        .unwrap();
+    // SAFETY: the file keeps its size. Its bytes change under the mapping, which is the fault under test.
+    let mapping = unsafe { memmap2::Mmap::map(&file) }.unwrap();
+    shard.store.insert_file(name, Bytes::from_owner(mapping));
+    file
+}
+
+fn flip_bit(file: &File, offset: usize) {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    byte[0] ^= 1 << (offset % 8);
+    file.write_all_at(&byte, offset as u64).unwrap();
 }
 
 /// Applies `patches` to rows with `source`, once per flipped byte of the stored files. Each attempt must fail, or flush
@@ -42,30 +57,30 @@ fn assert_patches_fail_or_are_unaffected(source: &Value, patches: &[Value]) {
         .map(|(index, patch)| create_write(OperationKind::Update, index, patch));
     let batch = encode_writes(&shard.definition, &writes.collect::<Vec<_>>());
     let timestamp = shard.advance_clock();
-    let patch_and_flush = || {
+    let patch_and_flush = |after_open: &dyn Fn()| {
         let (replica, mut writer) = shard.open_replica();
+        after_open();
         let results = writer.apply_batch(timestamp, &batch).ok()?;
         writer.freeze_memtables(timestamp);
         let edit = replica.plan_flush("patched").unwrap().run().unwrap();
         Some((results, edit.list_new_files().to_vec()))
     };
-    let expected = patch_and_flush().unwrap();
+    let expected = patch_and_flush(&|| ()).unwrap();
     let mut failure_count = 0;
     for file in shard.manifest.list_files() {
         let content = shard.store.open_file(&file.name).unwrap();
         if !content.ends_with(b"FDXS") || file.name.ends_with(".rows") {
             continue;
         }
+        let mapped_file = map_file(&shard, &file.name);
         for offset in list_mapped_offsets(&content) {
-            shard
-                .store
-                .insert_file(&file.name, flip_bit(&content, offset));
-            match patch_and_flush() {
+            let outcome = patch_and_flush(&|| flip_bit(&mapped_file, offset));
+            flip_bit(&mapped_file, offset);
+            match outcome {
                 Some(outcome) => assert_eq!(outcome, expected, "{} at {offset}", file.name),
                 None => failure_count += 1,
             }
         }
-        shard.store.insert_file(&file.name, content);
     }
     assert!(failure_count > 0);
 }
@@ -109,9 +124,9 @@ fn training_and_reencoding_verify_the_stored_vectors() {
         .iter()
         .find(|name| name.contains(".vectors-"))
         .unwrap();
-    let content = shard.store.open_file(name).unwrap();
-    shard.store.insert_file(name, flip_bit(&content, 0));
+    let mapped_file = map_file(&shard, name);
     (shard.shard, shard.writer) = shard.open_replica();
+    flip_bit(&mapped_file, 0);
 
     let goal = MergeGoal::Background {
         now: Timestamp::MAX,

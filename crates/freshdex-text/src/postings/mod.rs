@@ -75,6 +75,11 @@ impl<'a> Postings<'a> {
         end - start == BLOCK_LENGTH.min(self.header.posting_count - block * BLOCK_LENGTH)
     }
 
+    /// Returns the list without its padding.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes[..self.layout.end]
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.layout.end
     }

@@ -3,6 +3,8 @@
 //!
 //! A slot points at the record, which holds the term and its postings, so a lookup costs two cache misses.
 
+use freshdex_core::integrity::BlockVerifier;
+
 use crate::encoding::view_array;
 use crate::prefetch::PrefetchQueue;
 
@@ -56,14 +58,16 @@ pub fn write_dictionary(records: &[(u64, u64)], output: &mut Vec<u8>) {
 pub struct Dictionary<'a> {
     slots: &'a [[u8; SLOT_BYTES]],
     samples: &'a [[u8; 8]],
+    verifier: &'a BlockVerifier,
 }
 
 impl<'a> Dictionary<'a> {
     #[inline]
-    pub fn new(bytes: &'a [u8], term_count: usize) -> Self {
+    pub fn new(bytes: &'a [u8], term_count: usize, verifier: &'a BlockVerifier) -> Self {
         let slots = view_array(bytes, 0, compute_slot_count(term_count));
         Self {
             slots,
+            verifier,
             samples: view_array(
                 bytes,
                 size_of_val(slots),
@@ -88,6 +92,7 @@ impl<'a> Dictionary<'a> {
         after
             .iter()
             .chain(before)
+            .inspect(move |slot| _ = self.verifier.verify_bytes(*slot))
             .map(|&[a, b, c, d, e, tag]| {
                 (u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) as usize, tag)
             })
@@ -97,7 +102,10 @@ impl<'a> Dictionary<'a> {
 
     /// Returns the offset of the last sampled record for which `is_before` holds.
     pub fn find_sample(self, is_before: impl Fn(usize) -> bool) -> Option<usize> {
-        let decode_offset = |sample: &[u8; 8]| u64::from_le_bytes(*sample) as usize;
+        let decode_offset = |sample: &[u8; 8]| {
+            self.verifier.verify_bytes(sample);
+            u64::from_le_bytes(*sample) as usize
+        };
         let count = self
             .samples
             .partition_point(|sample| is_before(decode_offset(sample)));

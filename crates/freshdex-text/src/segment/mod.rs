@@ -1,7 +1,7 @@
 //! Immutable segments: entries, term records with their postings, a dictionary and a footer.
 //!
-//! `open` checks the footer against the size and reads nothing else. The content is covered by the checksum of the
-//! file, which its owner verifies. `docs/formats/text-segment.md` specifies the bytes.
+//! `open` checks the footer against the size and reads nothing else. Each later read passes its bytes to the
+//! segment's verifier. `docs/formats/text-segment.md` specifies the bytes.
 
 mod dictionary;
 mod footer;
@@ -16,6 +16,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use dictionary::{Dictionary, compute_dictionary_size_bytes};
 use footer::{FOOTER_BYTES, Footer};
+use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result, Version};
 use lengths::EntryLengths;
 use summary::EntrySummary;
@@ -29,6 +30,8 @@ use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 
 /// Version, row id and norm. They share a cache line because a search reads all three for each candidate.
 const ENTRY_BYTES: usize = 13;
+/// Bounds the length field of a term and the header of its postings. The footer is longer, so this many bytes follow both.
+const MAX_HEADER_BYTES: usize = 21;
 
 /// An immutable index over bytes from [`write_segment`].
 pub struct TextSegment {
@@ -36,6 +39,7 @@ pub struct TextSegment {
     footer: Footer,
     summary: OnceLock<EntrySummary>,
     lengths: EntryLengths,
+    verifier: BlockVerifier,
 }
 
 impl TextSegment {
@@ -66,7 +70,13 @@ impl TextSegment {
             footer,
             summary: OnceLock::new(),
             lengths: EntryLengths::default(),
+            verifier: BlockVerifier::default(),
         })
+    }
+
+    /// `verifier` covers the opened bytes.
+    pub fn with_verifier(self, verifier: BlockVerifier) -> Self {
+        Self { verifier, ..self }
     }
 
     pub fn get_entry_count(&self) -> u32 {
@@ -114,23 +124,25 @@ impl TextSegment {
         self.footer.impact_scale
     }
 
+    #[inline(always)]
+    fn get_entry_bytes(&self, ordinal: u32) -> &[u8; ENTRY_BYTES] {
+        let record = &self.bytes.as_chunks().0[ordinal as usize];
+        self.verifier.verify_bytes(record);
+        record
+    }
+
     #[inline]
     pub(crate) fn get_entry(&self, ordinal: u32) -> EntryId {
-        decode_entry(&read_array(&self.bytes, ordinal as usize * ENTRY_BYTES))
+        decode_entry(self.get_entry_bytes(ordinal))
     }
 
     pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
-        let records = self.bytes.as_chunks().0;
-        entries.extend(
-            ordinals
-                .iter()
-                .map(move |&ordinal| decode_entry(&records[ordinal as usize])),
-        );
+        entries.extend(ordinals.iter().map(|&ordinal| self.get_entry(ordinal)));
     }
 
     #[inline]
     pub(crate) fn get_norm(&self, ordinal: u32) -> u8 {
-        self.bytes[ordinal as usize * ENTRY_BYTES + ENTRY_BYTES - 1]
+        self.get_entry_bytes(ordinal)[ENTRY_BYTES - 1]
     }
 
     #[inline]
@@ -147,6 +159,7 @@ impl TextSegment {
         Dictionary::new(
             &self.bytes[self.footer.terms_end as usize..],
             self.footer.term_count as usize,
+            &self.verifier,
         )
     }
 
@@ -172,7 +185,7 @@ impl TextSegment {
             })
     }
 
-    /// Yields all terms in ascending order, with their postings.
+    /// Yields all terms in ascending order, with their postings, of which only the headers are verified.
     pub(crate) fn list_terms(&self) -> impl Iterator<Item = (&[u8], Postings<'_>)> {
         self.list_records(None)
     }
@@ -181,6 +194,7 @@ impl TextSegment {
     pub(crate) fn find_prefix_postings(&self, prefix: &[u8]) -> impl Iterator<Item = Postings<'_>> {
         self.list_terms_from(prefix)
             .map_while(move |(term, postings)| term.starts_with(prefix).then_some(postings))
+            .inspect(|postings| self.verifier.verify_lazily(|| postings.get_bytes()))
     }
 
     /// Like [`Self::list_terms`], without the terms below `lower`.
@@ -202,7 +216,7 @@ impl TextSegment {
         std::iter::from_fn(move || {
             (offset < self.footer.terms_end as usize).then(|| {
                 let (term, postings_offset) = self.read_term(offset);
-                let postings = self.read_postings(postings_offset);
+                let postings = self.read_postings_header(postings_offset);
                 offset = postings_offset + postings.get_size_bytes();
                 (term, postings)
             })
@@ -212,12 +226,29 @@ impl TextSegment {
     /// Returns the term of the record at `offset`, and the offset of its postings.
     #[inline]
     fn read_term(&self, mut offset: usize) -> (&[u8], usize) {
+        self.verify_header(offset);
         let length = read_varint(&self.bytes, &mut offset);
-        (&self.bytes[offset..offset + length], offset + length)
+        let term = &self.bytes[offset..offset + length];
+        (self.verifier.verify_bytes(term), offset + length)
     }
 
     #[inline]
     fn read_postings(&self, offset: usize) -> Postings<'_> {
+        let postings = self.read_postings_header(offset);
+        self.verifier.verify_lazily(|| postings.get_bytes());
+        postings
+    }
+
+    #[inline]
+    fn verify_header(&self, offset: usize) {
+        self.verifier
+            .verify_lazily(|| &self.bytes[offset..offset + MAX_HEADER_BYTES]);
+    }
+
+    /// Like [`Self::read_postings`], but verifies only the header.
+    #[inline]
+    fn read_postings_header(&self, offset: usize) -> Postings<'_> {
+        self.verify_header(offset);
         Postings::new(
             Cow::Borrowed(&self.bytes[offset..]),
             self.footer.entry_count,

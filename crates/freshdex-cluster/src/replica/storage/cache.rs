@@ -18,6 +18,7 @@ use super::copies::FileCopies;
 use super::deletion::DeletionQueue;
 use super::mapping::{FileMapping, FileMappings};
 use super::memory::{MemoryUsage, start_page_cache};
+use super::read_errors::{MappingKind, ReadErrorGuard};
 
 use crate::catalog::NodeId;
 
@@ -60,13 +61,16 @@ pub trait PersistentWords: Send + Sync {
     fn get_words(&self) -> &[AtomicU64; 4];
 }
 
-struct MappedWords(memmap2::MmapRaw);
+struct MappedWords {
+    _read_errors: ReadErrorGuard,
+    memory: memmap2::MmapRaw,
+}
 
 impl PersistentWords for MappedWords {
     fn get_words(&self) -> &[AtomicU64; 4] {
         // SAFETY: `open_words` has mapped at least this size, writable and page-aligned, for the lifetime of `self`.
-        // All access is atomic, the file is never truncated, and the cache's lock keeps other nodes out.
-        unsafe { &*self.0.as_mut_ptr().cast() }
+        // All access is atomic, a truncated file reads as zeros, and the cache's lock keeps other nodes out.
+        unsafe { &*self.memory.as_mut_ptr().cast() }
     }
 }
 
@@ -231,7 +235,15 @@ impl Cache for DiskCache {
             Ok(file)
         };
         let file = self.errors.record_result(create_file())?;
-        Ok(Arc::new(MappedWords(memmap2::MmapRaw::map_raw(&file)?)))
+        let memory = memmap2::MmapRaw::map_raw(&file)?;
+        // SAFETY: the guard is the first field, so it is dropped before `memory`.
+        let _read_errors = unsafe {
+            ReadErrorGuard::register_mapping(memory.as_ptr(), memory.len(), MappingKind::Marker)
+        };
+        Ok(Arc::new(MappedWords {
+            _read_errors,
+            memory,
+        }))
     }
 
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {

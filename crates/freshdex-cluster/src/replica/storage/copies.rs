@@ -41,7 +41,7 @@ pub(super) struct FileCopies {
     failure_count: AtomicU64,
 }
 
-/// Returns the limit on the copies up to `priority`. Indexes get more, because their readers verify nothing.
+/// Returns the limit on the copies up to `priority`. Indexes get more, because verifying their reads costs most.
 fn get_limit_bytes(capacity_bytes: u64, priority: Priority) -> u64 {
     let free_divisor = if priority <= Priority::TextIndex {
         4

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::{Error, Result, Timestamp};
-use freshdex_runtime::Pool;
+use freshdex_runtime::{Pool, contain_panic};
 use freshdex_shard::{Job, MergeGoal, TableEdit};
 use freshdex_wal::{Epoch, Versioned};
 use parking_lot::Mutex;
@@ -363,7 +363,8 @@ impl Maintainer<'_> {
 fn run_verified_job(job: Job) -> Result<TableEdit, JobError> {
     let inputs = job.get_inputs();
     inputs.verify_files().map_err(JobError::CorruptInput)?;
-    let edit = job.run();
+    // An input that changes meanwhile can make a decoder panic.
+    let result = contain_panic(|| job.run());
     inputs.verify_files().map_err(JobError::CorruptInput)?;
-    Ok(edit?)
+    Ok(result.expect("a job with intact inputs does not panic")?)
 }

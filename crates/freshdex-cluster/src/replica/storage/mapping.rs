@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::copyable_mapping::CopyableMapping;
 use super::deletion::{ContentGuard, DeletionQueue};
+use super::read_errors::{MappingKind, ReadErrorGuard};
 
 /// One mapping of each mapped file, by inode number. Only a releasable mapping keeps its file open while it is copied,
 /// so the number of any other may have been reused.
@@ -31,6 +32,7 @@ impl FileMappings {
         let existing = self.0.lock().get(&metadata.ino()).and_then(Weak::upgrade);
         if let Some(mapping) = existing
             && metadata.nlink() > 1
+            && !mapping.has_read_error()
             && metadata.len() == mapping.memory.len() as u64
             && (mapping.is_releasable() || std::fs::read(path)? == mapping.memory[..])
         {
@@ -39,8 +41,12 @@ impl FileMappings {
         // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
         // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
         let memory = unsafe { options.map(&file)? };
+        // SAFETY: the guard is the first element of `content`, so it is dropped before `memory`.
+        let read_errors = unsafe {
+            ReadErrorGuard::register_mapping(memory.as_ptr(), memory.len(), MappingKind::TableFile)
+        };
         let mapping = Arc::new(FileMapping {
-            content: Some((CopyableMapping::new(memory), guard)),
+            content: Some((read_errors, CopyableMapping::new(memory), guard)),
             is_tracked: AtomicBool::new(false),
         });
         let mut mappings = self.0.lock();
@@ -50,7 +56,7 @@ impl FileMappings {
         let entry = mappings.entry(metadata.ino()).or_default();
         if entry
             .upgrade()
-            .is_none_or(|existing| !existing.is_releasable())
+            .is_none_or(|existing| !existing.is_releasable() || existing.has_read_error())
         {
             *entry = Arc::downgrade(&mapping);
         }
@@ -69,12 +75,16 @@ impl AsRef<[u8]> for MappedBytes {
 /// Unmaps on a thread of its own. Unmapping a large deleted file frees its pages, which takes up to hundreds of
 /// milliseconds, and the last reference is dropped by the apply loop or by a query.
 pub(super) struct FileMapping {
-    content: Option<(CopyableMapping, ContentGuard)>,
+    content: Option<(ReadErrorGuard, CopyableMapping, ContentGuard)>,
     /// `FileCopies` has it.
     pub is_tracked: AtomicBool,
 }
 
 impl FileMapping {
+    fn has_read_error(&self) -> bool {
+        (self.content.as_ref()).is_some_and(|(guard, ..)| guard.has_read_error())
+    }
+
     pub(super) fn into_bytes(self: Arc<Self>) -> Bytes {
         Bytes::from_owner(MappedBytes(self))
     }
@@ -88,7 +98,7 @@ impl Deref for FileMapping {
             .content
             .as_ref()
             .expect("only drop takes the content")
-            .0
+            .1
     }
 }
 
@@ -98,7 +108,7 @@ impl Drop for FileMapping {
         if let Some(mapping) = self
             .content
             .take()
-            .filter(|(mapping, _)| mapping.memory.len() > MAX_INLINE_UNMAP_BYTES)
+            .filter(|(_, mapping, _)| mapping.memory.len() > MAX_INLINE_UNMAP_BYTES)
         {
             // If no thread can start, the closure is dropped, which unmaps here.
             _ = std::thread::Builder::new()

@@ -15,6 +15,7 @@ pub(crate) mod memory;
 pub(super) mod position_marker;
 mod prefetch;
 pub(super) mod preload;
+mod read_errors;
 pub(super) mod scrubber;
 
 use std::collections::{BTreeMap, BTreeSet};

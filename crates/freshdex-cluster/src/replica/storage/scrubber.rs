@@ -1,7 +1,7 @@
 //! Verifies the open files of a replica in the background.
 //!
-//! A search does not verify an index that is not copied into memory, and scrubbing bounds how long it can read one that
-//! has changed. Of a copied file, the scrubber reads the disk's version, which replaces the copy when memory is short.
+//! Readers verify what they use, so no answer depends on scrubbing: it repairs a file before a read fails on it.
+//! Of a copied file, the scrubber reads the disk's version, which replaces the copy when memory is short.
 //! See `journal/cache-corruption.md`.
 
 use std::io::ErrorKind;

@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use freshdex_check::client::Client;
 use freshdex_check::cluster::{CacheFault, Cluster};
 use freshdex_check::wait_until;
@@ -99,18 +99,20 @@ impl Fixture {
         Ok(hits.map(|hit| hit["_id"].clone()).collect())
     }
 
-    /// Alters the postings of the rare term until it matches another row. Returns whether any flipped bit does that.
-    async fn alter_posting(&self) -> Result<bool> {
-        let postings_offset = self.find_offset(RARE_TERM.as_bytes())? + RARE_TERM.len();
-        for offset in postings_offset..postings_offset + 12 {
-            self.flip_bits(offset, 1)?;
-            let ids = self.search_ids(create_text_request()).await;
-            if ids.is_ok_and(|ids| ids != json!([]) && ids != json!([RARE_ROW_ID])) {
-                return Ok(true);
-            }
-            self.flip_bits(offset, 0)?;
-        }
-        Ok(false)
+    async fn wait_for_ids(&self, request: &Value) -> Result<Value> {
+        wait_until(TIMEOUT, async || self.search_ids(request.clone()).await).await
+    }
+
+    /// Returns the offset of the ordinal of the rare term's only posting, which follows a header and an impact.
+    fn find_posting_offset(&self) -> Result<usize> {
+        let offset = self.find_offset(RARE_TERM.as_bytes())? + RARE_TERM.len() + 4;
+        assert_eq!(self.pack[offset].to_string(), RARE_ROW_ID);
+        Ok(offset)
+    }
+
+    /// Makes the rare term match another row.
+    fn alter_posting(&self) -> Result<()> {
+        self.flip_bits(self.find_posting_offset()?, 1)
     }
 
     async fn read_price(&self) -> Result<Value> {
@@ -192,7 +194,7 @@ async fn altered_vector_is_not_scored() -> Result<()> {
 }
 
 #[tokio::test]
-async fn altered_row_id_of_a_vector_deletes_no_row() -> Result<()> {
+async fn altered_row_id_of_a_vector_changes_no_hit_and_deletes_no_row() -> Result<()> {
     let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
     let parameters = json!({"field": "embedding", "query_value": [0, 0], "space_type": "l2"});
     let script = json!({"lang": "knn", "source": "knn_score", "params": parameters});
@@ -201,32 +203,24 @@ async fn altered_row_id_of_a_vector_deletes_no_row() -> Result<()> {
     let expected_ids = fixture.search_ids(request.clone()).await?;
     let last_vector = [(ROW_COUNT - 1) as f32, 0.0].map(f32::to_le_bytes);
     let first_offset = fixture.find_offset(last_vector.as_flattened())? + size_of_val(&last_vector);
-    for offset in first_offset..first_offset + 40 {
-        fixture.flip_bits(offset, 1)?;
-        let ids = fixture.search_ids(request.clone()).await;
-        if ids.is_ok_and(|ids| ids != expected_ids) {
-            let body = json!({"query": query, "sort": ["_score"], "max_docs": 3});
-            let deletion = fixture
-                .client
-                .post_json("/items/_delete_by_query", body)
-                .await;
-            assert!(deletion.is_err(), "{deletion:?}");
-            let ids = wait_until(TIMEOUT, async || fixture.search_ids(request.clone()).await);
-            assert_eq!(ids.await?, expected_ids);
-            return Ok(());
-        }
-        fixture.read_price().await?;
-        fixture.flip_bits(offset, 0)?;
-    }
-    bail!("no flipped bit has changed the hits")
+    // The entries follow the payloads, and start with the first row id.
+    fixture.flip_bits(first_offset, 1)?;
+    assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
+    fixture.flip_bits(first_offset, 1)?;
+    let body = json!({"query": query, "sort": ["_score"], "max_docs": 3});
+    let deletion = fixture
+        .client
+        .post_json("/items/_delete_by_query", body)
+        .await;
+    assert!(deletion.is_err(), "{deletion:?}");
+    assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
+    Ok(())
 }
 
 #[tokio::test]
 async fn altered_posting_deletes_no_row() -> Result<()> {
     let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
-    if !fixture.alter_posting().await? {
-        bail!("no flipped bit has changed the hits");
-    }
+    fixture.alter_posting()?;
     let deletion = fixture
         .client
         .post_json("/items/_delete_by_query", create_text_request())
@@ -247,7 +241,11 @@ async fn altered_posting_deletes_no_row() -> Result<()> {
 async fn search_is_unaffected_by_an_altered_or_truncated_file_that_fits_into_memory() -> Result<()>
 {
     let fixture = Fixture::start(SUFFICIENT_MEMORY).await?;
-    assert!(!fixture.alter_posting().await?);
+    fixture.alter_posting()?;
+    assert_eq!(
+        fixture.search_ids(create_text_request()).await?,
+        json!([RARE_ROW_ID])
+    );
     std::fs::write(&fixture.pack_path, "")?;
     assert_eq!(
         fixture.search_ids(create_text_request()).await?,
@@ -257,29 +255,75 @@ async fn search_is_unaffected_by_an_altered_or_truncated_file_that_fits_into_mem
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: a search reads an altered index that does not fit into memory"
-)]
-async fn known_issue_search_reads_altered_index_beyond_memory() {
-    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await.unwrap();
-    let has_wrong_hit = fixture.alter_posting().await.unwrap();
-    drop(fixture);
-    assert!(
-        !has_wrong_hit,
-        "known issue: a search reads an altered index that does not fit into memory"
+async fn search_does_not_read_an_altered_index_beyond_memory() -> Result<()> {
+    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
+    fixture.alter_posting()?;
+    assert_eq!(
+        fixture.wait_for_ids(&create_text_request()).await?,
+        json!([RARE_ROW_ID])
     );
+    Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: reading a truncated file without a copy ends the node")]
-async fn known_issue_truncated_file_beyond_memory_ends_the_node() {
-    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await.unwrap();
-    std::fs::write(&fixture.pack_path, "").unwrap();
-    drop(fixture.search_ids(create_text_request()).await);
-    let is_running = fixture.client.get_json("/").await.is_ok();
-    drop(fixture);
-    assert!(
-        is_running,
-        "known issue: reading a truncated file without a copy ends the node"
+async fn point_in_time_does_not_read_an_altered_file_that_a_merge_has_replaced() -> Result<()> {
+    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
+    let client = &fixture.client;
+    let response = client
+        .post_json("/items/_search/point_in_time?keep_alive=10m", "")
+        .await?;
+    let mut request = create_text_request();
+    request["pit"] = json!({"id": response["pit_id"]});
+    let file = std::fs::File::options()
+        .write(true)
+        .open(&fixture.pack_path)?;
+    client
+        .post_json(
+            "/items/_delete_by_query",
+            json!({"query": {"match_all": {}}}),
+        )
+        .await?;
+    client.post_json("/items/_forcemerge", "").await?;
+    wait_until(TIMEOUT, async || {
+        ensure!(!fixture.pack_path.exists(), "the cache still has the pack");
+        Ok(())
+    })
+    .await?;
+    let response = client.post_json("/_search", request.clone()).await?;
+    assert_eq!(response["hits"]["hits"][0]["_id"], RARE_ROW_ID);
+
+    let offset = fixture.find_posting_offset()?;
+    file.write_all_at(&[fixture.pack[offset] ^ 1], offset as u64)?;
+    let result = client.post_json("/_search", request).await;
+    assert!(result.is_err(), "{result:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_repairs_truncated_files_beyond_memory_and_keeps_running() -> Result<()> {
+    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
+    let cache_directory = fixture
+        .pack_path
+        .ancestors()
+        .nth(2)
+        .context("the pack is in no shard directory")?;
+    let entries = walkdir::WalkDir::new(cache_directory).into_iter().flatten();
+    // These include the markers of the quarantines.
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        std::fs::write(entry.path(), "")?;
+    }
+    assert_eq!(
+        fixture.wait_for_ids(&create_text_request()).await?,
+        json!([RARE_ROW_ID])
     );
+
+    std::fs::write(&fixture.pack_path, "")?;
+    let path = format!("/items/_update/{RARE_ROW_ID}");
+    let patch = json!({"doc": {"draft": false}});
+    wait_until(TIMEOUT, async || {
+        Ok(fixture.client.post_json(&path, patch.clone()).await?)
+    })
+    .await?;
+    assert_eq!(fixture.read_price().await?, PRICE);
+    fixture.cluster.wait_until_green(TIMEOUT).await
 }

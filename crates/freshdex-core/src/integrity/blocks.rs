@@ -1,0 +1,131 @@
+//! Checksums of the blocks of an opened file. They are computed when it is opened, and exist only in memory.
+//!
+//! Verifying a block once proves nothing about later reads, because the kernel reads a mapped page again after each
+//! eviction. Each call of [`run_verified_read`] therefore verifies the blocks that it uses twice: before their first use,
+//! so that no decoder sees altered bytes, and at its end, in case they have changed meanwhile.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+
+use super::{CopyState, CorruptionState};
+use crate::{Error, Result};
+
+/// The checksums take 1/256 of the size of the content.
+const BLOCK_BYTES: usize = 1024;
+const GROUP_BLOCK_COUNT: usize = u64::BITS as usize;
+
+struct BlockChecksums {
+    file_name: String,
+    content: Bytes,
+    checksums: Box<[u32]>,
+    corruption: CorruptionState,
+}
+
+fn compute_checksum(block: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(block) as u32
+}
+
+impl BlockChecksums {
+    /// Verifies the blocks of a group whose bits are set in `mask`, and records a mismatch.
+    fn verify_blocks(&self, group_index: usize, mut mask: u64) -> Result<()> {
+        while mask != 0 {
+            let index = group_index * GROUP_BLOCK_COUNT + mask.trailing_zeros() as usize;
+            let range = index * BLOCK_BYTES..self.content.len().min((index + 1) * BLOCK_BYTES);
+            if compute_checksum(&self.content[range]) != self.checksums[index] {
+                return Err(self.corruption.record_corruption(Error::internal(format!(
+                    "the local copy of file {} is corrupt: the checksum of block {index} is wrong",
+                    self.file_name
+                ))));
+            }
+            mask &= mask - 1;
+        }
+        Ok(())
+    }
+}
+
+/// A mask of blocks, by the address of their checksums and the index of their group.
+type UsedBlocks = HashMap<(usize, usize), (Arc<BlockChecksums>, u64), FixedState>;
+
+thread_local! {
+    /// `None` outside [`run_verified_read`].
+    static USED_BLOCKS: RefCell<Option<UsedBlocks>> = const { RefCell::new(None) };
+}
+
+/// Runs `read`, and fails if it has used an altered block on this thread. That is also recorded for the block's replica.
+///
+/// A mismatch unwinds `read` without calling the panic hook, which keeps error paths out of the readers' inner loops.
+pub fn run_verified_read<T>(read: impl FnOnce() -> T) -> Result<T> {
+    let outer_blocks = USED_BLOCKS.replace(Some(UsedBlocks::default()));
+    let result = catch_unwind(AssertUnwindSafe(read));
+    for ((_, group_index), (file, mask)) in USED_BLOCKS.replace(outer_blocks).into_iter().flatten()
+    {
+        file.verify_blocks(group_index, mask)?;
+    }
+    result.map_err(|payload| match payload.downcast::<Error>() {
+        Ok(error) => *error,
+        Err(payload) => resume_unwind(payload),
+    })
+}
+
+/// Verifies parts of one file. The default one verifies nothing.
+#[derive(Default)]
+pub struct BlockVerifier(Option<(CopyState, Arc<BlockChecksums>)>);
+
+impl BlockVerifier {
+    /// Computes the checksums of `content`. Unless its file is copied, the caller verifies that afterward.
+    pub fn new(
+        file_name: &str,
+        content: Bytes,
+        copy_state: &CopyState,
+        corruption: &CorruptionState,
+    ) -> Self {
+        let checksums = BlockChecksums {
+            file_name: file_name.to_owned(),
+            checksums: content.chunks(BLOCK_BYTES).map(compute_checksum).collect(),
+            content,
+            corruption: corruption.clone(),
+        };
+        Self(Some((copy_state.clone(), Arc::new(checksums))))
+    }
+
+    /// Returns `bytes`, which are a part of the content. Within [`run_verified_read`], unwinds if they are altered.
+    #[inline(always)]
+    pub fn verify_bytes<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        self.verify_lazily(|| bytes);
+        bytes
+    }
+
+    /// Like [`Self::verify_bytes`], but calls `get_bytes` only if the file is not copied.
+    #[inline(always)]
+    pub fn verify_lazily<'a>(&self, get_bytes: impl FnOnce() -> &'a [u8]) {
+        if let Some((copy_state, file)) = &self.0
+            && !copy_state.is_copied()
+        {
+            verify_unused_blocks(file, get_bytes());
+        }
+    }
+}
+
+#[cold]
+fn verify_unused_blocks(file: &Arc<BlockChecksums>, bytes: &[u8]) {
+    USED_BLOCKS.with_borrow_mut(|used_blocks| {
+        let Some(used_blocks) = used_blocks.as_mut().filter(|_| !bytes.is_empty()) else {
+            return;
+        };
+        let offset = bytes.as_ptr().addr() - file.content.as_ptr().addr();
+        for index in offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES) {
+            let (group_index, bit) = (index / GROUP_BLOCK_COUNT, 1 << (index % GROUP_BLOCK_COUNT));
+            let entry = used_blocks.entry((Arc::as_ptr(file).addr(), group_index));
+            let (_, used_mask) = entry.or_insert_with(|| (file.clone(), 0));
+            if let Err(error) = file.verify_blocks(group_index, bit & !*used_mask) {
+                resume_unwind(Box::new(error));
+            }
+            *used_mask |= bit;
+        }
+    });
+}
