@@ -1,6 +1,7 @@
 //! Pins every shard of an index at one read timestamp, and searches those snapshots later.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshdex_core::cluster_version::ClusterVersion;
@@ -22,6 +23,8 @@ use crate::coordinator::view::View;
 use crate::replica::export::{ExportReply, ExportRequest};
 use crate::replica::pins::{IDLE_TIMEOUT, PinId};
 use crate::rpc::{Alternative, create_reply_error};
+
+const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct PinnedShards {
     pub gateway: Arc<Gateway>,
@@ -98,6 +101,19 @@ impl Gateway {
             self.runtime.sleep(IDLE_TIMEOUT / 8).await;
             self.notify_pin_nodes(&node_ids, ExportRequest::Renew(pin_id))
                 .await;
+        }
+    }
+
+    /// Repeats the release until it is confirmed or the pin has expired. A leaked pin holds memory and can delay a drain.
+    async fn release_pin(self: Arc<Self>, node_id: NodeId, pin_id: PinId) {
+        let start_time = self.runtime.get_time();
+        while self.runtime.get_elapsed(start_time) < IDLE_TIMEOUT {
+            let is_member = self.endpoint.state.load().members.contains_key(&node_id);
+            let release = self.call_pin_node(node_id, ExportRequest::Release(pin_id));
+            if is_member && release.await.is_ok() {
+                return;
+            }
+            self.runtime.sleep(RELEASE_RETRY_DELAY).await;
         }
     }
 
@@ -224,12 +240,11 @@ impl Drop for PinnedShards {
         if self.renewal_task.is_none() {
             return;
         }
-        let gateway = self.gateway.clone();
-        let node_ids = self.plan.list_node_ids();
-        let request = ExportRequest::Release(self.pin_id);
-        let release = async move { gateway.notify_pin_nodes(&node_ids, request).await };
-        self.gateway
-            .runtime
-            .spawn_task(Executor::Request, release.boxed());
+        for node_id in self.plan.list_node_ids() {
+            let release = self.gateway.clone().release_pin(node_id, self.pin_id);
+            self.gateway
+                .runtime
+                .spawn_task(Executor::Request, release.boxed());
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What a gateway answers when the catalog or the members change during a request.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +9,7 @@ use freshdex_core::ErrorKind;
 use freshdex_core::catalog::{Access, CatalogChange};
 use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::query::Query;
 use freshdex_core::search::SearchRequest;
 use freshdex_core::service::{Index, ShardOperations, WriteOrigin};
@@ -406,6 +408,16 @@ fn snapshot_is_reported_as_lost_once_its_node_has_stopped() {
     );
 }
 
+/// Pins the index as a change by query on `gateway` does.
+async fn pin_for_change(fixture: &Fixture, gateway: &NodeHandle) -> Result<Arc<dyn PinnedIndex>> {
+    let index = fixture.workload.index.clone();
+    let pin = gateway.call_node(|node| async move {
+        let pinned = node.get_service().pin_index(&index).await?;
+        pinned.delay_drains().await.map(|()| pinned)
+    });
+    Ok(pin.await.context("the node is running")??)
+}
+
 #[test]
 fn drain_is_delayed_only_while_the_node_of_a_change_by_query_is_a_member() {
     let topology = Topology {
@@ -413,19 +425,38 @@ fn drain_is_delayed_only_while_the_node_of_a_change_by_query_is_a_member() {
         ..TOPOLOGY
     };
     run_directed(4, topology, async |fixture| {
-        let (cluster, index) = (&fixture.workload.cluster, fixture.workload.index.clone());
+        let cluster = &fixture.workload.cluster;
         let gateway = fixture.choose_other_node();
-        let pin = gateway.call_node(|node| async move {
-            let pinned = node.get_service().pin_index(&index).await?;
-            pinned.delay_drains().await.map(|()| pinned)
-        });
-        let _pinned = pin.await.context("the node is running")??;
+        let _pinned = pin_for_change(fixture, &gateway).await?;
         let mut drain = std::pin::pin!(cluster.drain_node(fixture.owner.process.machine));
         let result = tokio::time::timeout(20 * SECOND, &mut drain).await;
         ensure!(result.is_err(), "the drain ignores a running change");
         cluster.kill_node(gateway.process.machine);
         let result = tokio::time::timeout(20 * SECOND, drain).await;
         result.context("the drain waits for the change of a killed node")
+    });
+}
+
+#[test]
+fn drain_does_not_wait_for_a_change_by_query_that_has_ended_during_a_partition() {
+    let topology = Topology {
+        shard_count: 4,
+        standby_count: 0,
+        ..TOPOLOGY
+    };
+    run_directed(4, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let gateway = fixture.choose_other_node();
+        let pinned = pin_for_change(fixture, &gateway).await?;
+        let (isolated, others): (Vec<_>, Vec<_>) =
+            (0..topology.node_count).partition(|machine| *machine == gateway.process.machine);
+        (cluster.network).add_partition(&isolated, &others, LinkFault::Lose(1.0), 3 * SECOND);
+        gateway.call_node(|_| async move { drop(pinned) }).await;
+        sleep(5 * SECOND).await;
+        cluster.wait_until_green().await?;
+        let drain = cluster.drain_node(fixture.owner.process.machine);
+        let result = tokio::time::timeout(20 * SECOND, drain).await;
+        result.context("the drain waits for a change that has ended")
     });
 }
 
