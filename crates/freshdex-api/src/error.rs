@@ -162,18 +162,22 @@ impl ApiError {
     pub(crate) fn to_response(&self) -> Response {
         let mut output = JsonBuffer::with_capacity(192 + 2 * self.reason.len());
         self.write_body(&mut output);
-        let mut response = output.into_response(self.status);
-        let (name, value) = match self.status {
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => ("retry-after", "1"),
-            StatusCode::UNAUTHORIZED => (
-                "www-authenticate",
-                r#"Basic realm="Freshdex", charset="UTF-8""#,
-            ),
-            _ => return response,
-        };
-        response.extra_headers.push((name, value.into()));
-        response
+        add_error_header(output.into_response(self.status))
     }
+}
+
+/// Adds the header that the status of `response` requires, if any.
+pub(crate) fn add_error_header(mut response: Response) -> Response {
+    let (name, value) = match response.status {
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => ("retry-after", "1"),
+        StatusCode::UNAUTHORIZED => (
+            "www-authenticate",
+            r#"Basic realm="Freshdex", charset="UTF-8""#,
+        ),
+        _ => return response,
+    };
+    response.extra_headers.push((name, value.into()));
+    response
 }
 
 impl From<Error> for ApiError {

@@ -7,16 +7,34 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use freshdex_core::Result;
 use freshdex_core::service::Service;
+use freshdex_core::{Error, Result};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Together with [`POLL_INTERVAL`], below the 1 s of silence after which the coordinator removes a member.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(700);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns a revision of the cluster state that lists this node. A restarted node serves clients before it has joined.
+pub async fn wait_for_membership(service: &dyn Service) -> Result<u64> {
+    let start_time = Instant::now();
+    loop {
+        let members = service.fetch_members().await?;
+        if members.is_member_since(service.get_process_id(), members.revision) {
+            return Ok(members.revision);
+        }
+        if start_time.elapsed() >= JOIN_TIMEOUT {
+            return Err(Error::unavailable(format!(
+                "the node has not joined the cluster within {JOIN_TIMEOUT:?}"
+            )));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
 
 pub(super) struct MembershipMonitor<'a> {
     service: &'a dyn Service,

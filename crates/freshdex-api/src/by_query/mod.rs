@@ -8,6 +8,7 @@ mod progress;
 mod request;
 mod runner;
 
+pub use membership::wait_for_membership;
 pub use progress::Progress;
 pub use request::ChangeByQuery;
 pub use runner::{convert_snapshot_error, run_change};

@@ -15,7 +15,7 @@ use super::point_in_time::{list_points_in_time, search_point_in_time};
 use super::scroll::read_scroll_page;
 use super::{ContextId, FirstIdRequest, PageRequest};
 use crate::dispatch::Api;
-use crate::error::ApiError;
+use crate::error::{ApiError, add_error_header};
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -77,11 +77,8 @@ pub async fn call_process(
     let (status, body): (u16, &[u8]) =
         postcard::from_bytes(&reply).map_err(create_encoding_error)?;
     let status = StatusCode::from_u16(status).map_err(create_encoding_error)?;
-    Ok(create_response(
-        status,
-        JSON_CONTENT_TYPE,
-        reply.slice_ref(body),
-    ))
+    let response = create_response(status, JSON_CONTENT_TYPE, reply.slice_ref(body));
+    Ok(add_error_header(response))
 }
 
 /// Waits until `deadline` for an absent process.

@@ -5,7 +5,7 @@ use http::StatusCode;
 use serde_json::json;
 
 use super::Request;
-use crate::by_query::{ChangeByQuery, convert_snapshot_error, run_change};
+use crate::by_query::{ChangeByQuery, convert_snapshot_error, run_change, wait_for_membership};
 use crate::contexts::{
     Call, ContextId, call_all_processes, call_process, create_missing_task_error,
 };
@@ -56,7 +56,7 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
         .body_reader
         .run_sized_work(request.body.len(), parse)
         .await?;
-    let start_revision = api.service.fetch_members().await?.revision;
+    let start_revision = wait_for_membership(&*api.service).await?;
     let open_scroll = async {
         let pinned = api.service.clone().pin_index(&change.index).await?;
         pinned.delay_drains().await?;

@@ -36,6 +36,8 @@ pub struct State {
     pub has_unknown_sizes: bool,
     /// The last revision of the cluster state that lacked this process, or 0.
     pub absence_revision: u64,
+    /// The number of next calls of `fetch_members` whose list lacks this process.
+    pub absent_fetch_count: u32,
     /// Makes `fetch_members` hang.
     pub is_partitioned: bool,
     /// The results of the next calls to process 1, which only `fetch_members` lists, and only while there are some.
@@ -469,7 +471,11 @@ impl Service for MockService {
         if self.state.lock().is_partitioned {
             std::future::pending::<()>().await;
         }
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        if state.absent_fetch_count > 0 {
+            state.absent_fetch_count -= 1;
+            return Ok(MemberList::default());
+        }
         let absence_revision = state.absence_revision;
         let other_member = (!state.call_replies.is_empty()).then_some((1, 0));
         Ok(MemberList {

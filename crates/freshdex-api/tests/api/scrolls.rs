@@ -277,3 +277,30 @@ async fn throttled_task_ends_once_its_node_was_removed() {
     );
     assert_eq!(server.lock_state().batches.len(), 1);
 }
+
+#[tokio::test]
+async fn task_waits_until_its_restarted_node_has_joined() {
+    let (server, _) = open_scroll().await;
+    server.lock_state().absent_fetch_count = 3;
+    server.lock_state().absence_revision = 2;
+    let body = r#"{"query":{"match_all":{}},"max_docs":1}"#;
+    let response = server
+        .send_request("POST /shop/_delete_by_query", body)
+        .await;
+    assert_eq!(response.expect_json(200)["deleted"], 1);
+}
+
+#[tokio::test]
+async fn forwarded_refusal_has_retry_after() {
+    let server = TestServer::start().await;
+    server.lock_state().knows_other_process = true;
+    for (status, is_refusal) in [(429_u16, true), (503, true), (504, false)] {
+        let reply = postcard::to_stdvec(&(status, "{}".as_bytes())).unwrap();
+        server.lock_state().call_replies = [Ok(reply.into())].into();
+        let response = server
+            .send_request("GET /_search/scroll?scroll_id=1:7:2", "")
+            .await;
+        assert_eq!(response.status, status);
+        assert_eq!(response.headers.contains_key("retry-after"), is_refusal);
+    }
+}
