@@ -287,7 +287,8 @@ async fn task_waits_until_its_restarted_node_has_joined() {
     let response = server
         .send_request("POST /shop/_delete_by_query", body)
         .await;
-    assert_eq!(response.expect_json(200)["deleted"], 1);
+    response.expect_json(200);
+    assert_eq!(server.lock_state().batches.len(), 1);
 }
 
 #[tokio::test]
