@@ -11,7 +11,11 @@ Letting owners accept an older definition was rejected: a row could then miss a 
 
 The first list was an exact set from parsed lines, so a malformed line or over 65,536 distinct keys disabled it. It is now a Bloom filter from a scan of the text.
 
+A bulk whose transfer to an owner took longer than that interval was still aborted each time. It is now [staged](new-bulk-never-commits-slow-link.md),
+from 256 KiB once its request is 1 s old, and a repetition with the same operations refers to the chunks that the owners have.
+
 **Tests.** `large_bulk_is_parsed_again_only_if_a_change_concerns_it`, and the two after it, which failed with the exact set.
+`slow_write_commits_beside_a_stream_of_new_fields` failed without staging. It replaces an expected failure that required an owner to accept an older definition.
 
 **Cost.** One more pass over a large bulk that meets a change. The filter takes an eighth of the body's size, a false positive costs a
-parse, and a batch must still reach its owners between two changes.
+parse, and a prepare must still reach its owners between two changes, or is sent again.

@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub max_merge_backlog_bytes: u64,
     /// Writes are refused while this node's unanswered write requests exceed this size.
     pub max_pending_write_bytes: usize,
+    /// The operations of a write of this size are transferred to their owners ahead of its prepares.
+    pub min_staged_write_bytes: usize,
     /// How long a gateway holds a write that no shard has accepted, before it refuses the write.
     pub write_timeout: Duration,
     pub query_timeout: Duration,
@@ -54,6 +56,7 @@ impl Default for NodeConfig {
             freeze_interval: Duration::from_secs(10),
             max_merge_backlog_bytes: 3 << 30,
             max_pending_write_bytes: 64 << 20,
+            min_staged_write_bytes: 4 << 20,
             write_timeout: Duration::from_secs(10),
             query_timeout: Duration::from_secs(10),
             max_search_state_bytes: 1 << 30,

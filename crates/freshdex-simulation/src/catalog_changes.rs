@@ -127,6 +127,17 @@ pub async fn write_rows(
     keys: &[&str],
     source: &Value,
 ) -> Result<(), Error> {
+    node.write_batch(index, encode_rows(index, kind, keys, source)?)
+        .await
+        .map(drop)
+}
+
+pub fn encode_rows(
+    index: &Index,
+    kind: OperationKind,
+    keys: &[&str],
+    source: &Value,
+) -> Result<Vec<ShardOperations>, Error> {
     let mut parts = BTreeMap::<_, (u32, Vec<u8>)>::new();
     for key in keys {
         let (operation_count, encoded) = parts.entry(index.definition.route_key(key)).or_default();
@@ -146,7 +157,7 @@ pub async fn write_rows(
             operation_count,
             encoded: encoded.into(),
         });
-    node.write_batch(index, shards.collect()).await.map(drop)
+    Ok(shards.collect())
 }
 
 /// Treats the result of a request to a cached index as the REST layer does.

@@ -33,7 +33,12 @@ pub enum LinkFault {
     LosePackets(f64),
     /// The sender's messages share one queue, which drains at this many bytes per second.
     LimitBandwidth(f64),
+    /// The [`WRITE_MESSAGE_TYPES`] of each link share an unbounded queue, which drains at this many bytes per second.
+    LimitWriteBandwidth(f64),
 }
+
+/// The messages that carry operations to an owner, and those that follow them on their connection.
+const WRITE_MESSAGE_TYPES: [&str; 4] = ["Prepare", "StatusRequests", "Request", "Probe"];
 
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -118,6 +123,8 @@ struct NetworkState {
     last_delivery_times: BTreeMap<(usize, usize), Instant>,
     /// When each machine's queue is empty, under a bandwidth limit.
     drain_times: BTreeMap<usize, Instant>,
+    /// When each link's queue of [`WRITE_MESSAGE_TYPES`] is empty.
+    write_drain_times: BTreeMap<(usize, usize), Instant>,
     message_count: u64,
     digest: crc32fast::Hasher,
 }
@@ -362,6 +369,20 @@ impl Network for Endpoint {
                         (now.max(*drain_time) + transfer_time).min(now + MAX_QUEUEING_DELAY);
                     *last_time = (*drain_time).max(*last_time);
                     delivery_time = delivery_time.max(*last_time);
+                }
+                LinkFault::LimitWriteBandwidth(bytes_per_second) => {
+                    if !get_message_type(&encoded)
+                        .is_ok_and(|name| WRITE_MESSAGE_TYPES.contains(&name))
+                    {
+                        continue;
+                    }
+                    let drain_time = state
+                        .write_drain_times
+                        .entry((self.machine, receiver))
+                        .or_insert(now);
+                    *drain_time = delivery_time.max(*drain_time)
+                        + Duration::from_secs_f64(encoded.len() as f64 / bytes_per_second);
+                    delivery_time = *drain_time;
                 }
                 LinkFault::Lose(_) | LinkFault::Delay(..) | LinkFault::LosePackets(_) => continue,
             }

@@ -9,6 +9,7 @@ use freshdex_wal::Epoch;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use super::staging::StagedPart;
 use super::{Batch, BatchId, Outcome};
 use crate::catalog::{NodeId, ShardKey};
 use crate::rpc::{Notification, NotificationKind};
@@ -41,6 +42,15 @@ pub(crate) enum ParticipantMessage {
         key: ShardKey,
         from_shard: ShardId,
         statuses: Vec<(BatchId, BatchStatus)>,
+    },
+    /// A [`Self::Prepare`] whose payload continues with `part`. From cluster version 3.
+    #[strum(serialize = "Prepare")]
+    StagedPrepare {
+        key: ShardKey,
+        not_before: Timestamp,
+        definition_version: u64,
+        batch: Batch,
+        part: StagedPart,
     },
 }
 

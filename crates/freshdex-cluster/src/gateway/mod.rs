@@ -18,6 +18,7 @@ mod scroll;
 mod search;
 mod service;
 mod settings;
+mod staging;
 mod view;
 pub(crate) mod write;
 mod write_request;
@@ -48,6 +49,7 @@ pub(crate) struct Gateway {
 
     write_inbox: Arc<WriteInbox>,
     write_credits: Arc<CreditPool>,
+    staging: staging::StagingState,
     read_window: ReadWindow,
     /// What the scrolls of this node keep between their pages.
     scroll_memory: Arc<CreditPool>,
@@ -80,6 +82,7 @@ impl Gateway {
                 "open scrolls and changes by query",
                 CreditLimits::from_total(context.config.max_search_state_bytes / 2),
             ),
+            staging: Default::default(),
             read_window: ReadWindow::new(),
             adopted_versions: Default::default(),
             call_handler: Arc::default(),

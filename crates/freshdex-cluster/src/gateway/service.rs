@@ -90,16 +90,28 @@ impl Gateway {
         }
         let (reply, receiver) = oneshot::channel();
         let arrival_time = self.runtime.get_time();
-        self.write_inbox.post_write_request(WriteRequest {
+        let mut request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
             operations,
+            staged_parts: BTreeMap::new(),
             size_bytes,
             arrival_time,
             origin,
             reply,
-        });
-        receiver.await.unwrap_or_else(|_| {
+        };
+        let uploads = match self.needs_staging(&request) {
+            true => Some(Box::pin(self.stage_request(&mut request)).await),
+            false => None,
+        };
+        self.write_inbox.post_write_request(request);
+        let result = receiver.await;
+        if let (Some(uploads), Ok(Err(error))) = (uploads, &result)
+            && error.kind == ErrorKind::OutdatedDefinition
+        {
+            self.retain_uploads(uploads);
+        }
+        result.unwrap_or_else(|_| {
             Err(Error::new(
                 ErrorKind::OutcomeUnknown,
                 "the node is stopping",

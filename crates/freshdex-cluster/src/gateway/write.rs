@@ -333,9 +333,11 @@ impl IndexDispatcher {
         let target_bytes =
             TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
         while !is_freeze
+            && requests[0].staged_parts.is_empty()
             && size_bytes < target_bytes
             && let Some(request) = self.queue.pop_front_if(|request| {
                 request.operations.is_some()
+                    && request.staged_parts.is_empty()
                     && request.may_be_sent(context.now, &index.index.definition)
             })
         {
@@ -347,7 +349,7 @@ impl IndexDispatcher {
                 .list_placements()
                 .map(|(key, _)| (key.shard_id, Payload::Freeze))
                 .collect(),
-            false => concatenate_operations(BatchHeader::new(&index.index.definition), &requests),
+            false => concatenate_operations(index, &requests),
         };
         let participants: Arc<[_]> = (payloads.iter())
             .map(|&(shard_id, _)| Participant {
@@ -372,15 +374,23 @@ impl IndexDispatcher {
                 participants: participants.clone(),
                 payload,
             };
-            context.send_to_owner(
-                key,
-                ParticipantMessage::Prepare {
+            let definition_version = index.index.definition.version;
+            let prepare = match requests[0].find_staged_part(index, shard_id).cloned() {
+                Some(part) => ParticipantMessage::StagedPrepare {
                     key,
                     not_before,
-                    definition_version: index.index.definition.version,
+                    definition_version,
+                    batch,
+                    part,
+                },
+                None => ParticipantMessage::Prepare {
+                    key,
+                    not_before,
+                    definition_version,
                     batch,
                 },
-            );
+            };
+            context.send_to_owner(key, prepare);
         }
         if size_bytes < TARGET_BATCH_BYTES {
             self.next_dispatch_time = context.now + get_dispatch_interval(context, index);
@@ -550,20 +560,21 @@ impl IndexDispatcher {
     }
 }
 
-/// Returns each shard's operations in request order, in ascending shard order.
+/// Returns each shard's operations in request order, in ascending shard order. Those that its owner holds are omitted.
 fn concatenate_operations(
-    header: BatchHeader,
+    index: &IndexState,
     requests: &[WriteRequest],
 ) -> Vec<(ShardId, Payload)> {
+    let header = BatchHeader::new(&index.index.definition);
     let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
-    for shard in requests
-        .iter()
-        .flat_map(|request| request.operations.iter().flatten())
-    {
-        parts
-            .entry(shard.shard_id)
-            .or_default()
-            .push(&shard.encoded);
+    for request in requests {
+        for shard in request.operations.iter().flatten() {
+            let is_sent = request.find_staged_part(index, shard.shard_id).is_none();
+            parts
+                .entry(shard.shard_id)
+                .or_default()
+                .extend(is_sent.then_some(&shard.encoded));
+        }
     }
     parts
         .into_iter()

@@ -1,12 +1,19 @@
 //! A write on its way from the REST layer to a batch.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{DISCONNECTION_GRACE_PERIOD, IndexId, ShardOperations, WriteOrigin};
-use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
+use freshdex_core::{Error, IndexDefinition, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
 use tokio::sync::oneshot;
+
+use crate::catalog::{IndexState, NodeId};
+use crate::commit::staging::StagedPart;
+
+/// By the shard, and the node that holds the part.
+pub(super) type StagedParts = BTreeMap<(ShardId, NodeId), StagedPart>;
 
 pub(crate) struct WriteRequest {
     pub index_id: IndexId,
@@ -14,6 +21,8 @@ pub(crate) struct WriteRequest {
     pub definition_version: u64,
     /// `None` freezes every shard.
     pub operations: Option<Vec<ShardOperations>>,
+    /// A request that has some shares its batch with no other.
+    pub staged_parts: StagedParts,
     pub size_bytes: usize,
     /// When it entered the inbox.
     pub arrival_time: Time,
@@ -46,6 +55,16 @@ impl WriteRequest {
 
     pub(super) fn may_be_sent(&self, now: Time, definition: &IndexDefinition) -> bool {
         !self.is_outdated(definition) && !self.is_abandoned(now)
+    }
+
+    /// Returns the operations of `shard_id` if its current owner holds them.
+    pub(super) fn find_staged_part(
+        &self,
+        index: &IndexState,
+        shard_id: ShardId,
+    ) -> Option<&StagedPart> {
+        let owner = index.shards[shard_id as usize].owner?;
+        self.staged_parts.get(&(shard_id, owner))
     }
 
     pub(super) fn fail_request(self, error: Error) {

@@ -19,6 +19,7 @@ use self::control::{ControlLoop, Event};
 use self::message::ControlMessage;
 pub use self::message::{describe_message, get_message_type};
 use crate::catalog::{NodeDescriptor, NodeId};
+use crate::commit::staging::StagingRequest;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::administration::Administration;
@@ -164,6 +165,9 @@ impl Node {
             }
             RequestKind::StoreProbe => {
                 endpoint.serve_call::<StoreProbeRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Staging => {
+                endpoint.serve_call::<StagingRequest>(&replicas.staging_area, from, call_id, body)
             }
             RequestKind::Forwarded => endpoint.serve_call::<ForwardedCall>(
                 &self.gateway.call_handler,

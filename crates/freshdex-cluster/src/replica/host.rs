@@ -27,6 +27,7 @@ use super::storage::cache::Cache;
 use super::storage::preload::Preloads;
 use super::unflushed_budget::UnflushedTotals;
 use crate::catalog::{IndexState, NodeId, ShardKey};
+use crate::commit::staging::StagingArea;
 use crate::config::NodeConfig;
 use crate::flow::throttle::TransferThrottle;
 use crate::metrics::Metrics;
@@ -43,6 +44,7 @@ pub(crate) struct ReplicaHost {
     /// Of the open replicas.
     pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
     pub pins: Pins,
+    pub staging_area: Arc<StagingArea>,
     pub(super) preloads: Preloads,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
@@ -83,6 +85,7 @@ impl ReplicaHost {
             cache,
             storages: ArcSwap::default(),
             pins: Pins::default(),
+            staging_area: Arc::new(StagingArea::new(context)),
             preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
             unflushed_totals: Arc::default(),

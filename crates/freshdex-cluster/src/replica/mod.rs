@@ -47,7 +47,8 @@ use self::recovery::{OpenStorage, Takeover};
 use self::schedule::PollSchedule;
 use crate::catalog::ShardKey;
 use crate::commit::{
-    BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload,
+    Batch, BatchId, BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage,
+    Payload,
 };
 use crate::rpc::Context;
 
@@ -219,6 +220,7 @@ impl ReplicaSet {
     pub(crate) fn poll_replicas(&mut self, context: &mut Context) {
         if context.now >= self.next_backlog_check_time {
             self.next_backlog_check_time = context.now + BACKLOG_CHECK_INTERVAL;
+            self.host.staging_area.remove_idle_uploads(context.now);
             let backlog_levels = self
                 .list_unsettled_replicas()
                 .map(Replica::get_backlog_level);
@@ -327,9 +329,31 @@ impl ReplicaSet {
                         owner.participant.log_prepare(context, not_before, batch)
                     });
                 if !is_logged {
-                    let statuses = vec![(batch_id, BatchStatus::Decided(Outcome::Aborted))];
-                    context.send_message(batch_id.gateway, GatewayStatuses { key, statuses });
+                    send_refusal(context, key, batch_id);
                 }
+            }
+            ParticipantMessage::StagedPrepare {
+                key,
+                not_before,
+                definition_version,
+                batch,
+                part,
+            } => {
+                let Some(payload) = self
+                    .host
+                    .staging_area
+                    .complete_payload(&batch.payload, part)
+                else {
+                    return send_refusal(context, key, batch.id);
+                };
+                let batch = Batch { payload, ..batch };
+                let prepare = ParticipantMessage::Prepare {
+                    key,
+                    not_before,
+                    definition_version,
+                    batch,
+                };
+                self.handle_participant_message(context, prepare);
             }
             ParticipantMessage::Decision {
                 key,
@@ -397,4 +421,10 @@ impl ReplicaSet {
     fn find_owner(&mut self, key: ShardKey) -> Option<(&mut owner::Owner, &engine::Engine)> {
         self.wake_replica(key)?.get_owner()
     }
+}
+
+/// Tells the gateway that the owner of `key` has dropped the batch's only prepare.
+fn send_refusal(context: &mut Context, key: ShardKey, batch_id: BatchId) {
+    let statuses = vec![(batch_id, BatchStatus::Decided(Outcome::Aborted))];
+    context.send_message(batch_id.gateway, GatewayStatuses { key, statuses });
 }

@@ -133,11 +133,16 @@ pub(crate) enum RequestKind {
     Forwarded,
     /// From cluster version 3.
     StoreProbe,
+    /// From cluster version 3.
+    Staging,
 }
 
 impl RequestKind {
     pub(crate) fn get_lane(self) -> Lane {
-        Lane::Read
+        match self {
+            Self::Staging => Lane::Write,
+            _ => Lane::Read,
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
-use freshdex_core::catalog::{Access, CatalogChange};
-use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
+use freshdex_core::catalog::Access;
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::query::Query;
@@ -291,69 +291,6 @@ fn abandoned_write_whose_prepare_was_held_by_a_partition_is_not_applied() {
     });
 }
 
-/// Writes 24 MB to four shards. One owner's part takes `transfer_duration` to arrive. Returns the number of aborts.
-async fn write_over_slow_link(
-    fixture: &Fixture,
-    transfer_duration: std::time::Duration,
-) -> Result<u64> {
-    let cluster = &fixture.workload.cluster;
-    let creation = fixture.owner.call_node(|node| async move {
-        let body = br#"{"settings":{"number_of_shards":4,"number_of_replicas":0},"mappings":{"dynamic":false}}"#;
-        node.create_index(parse_index_definition("large", body)?).await
-    });
-    let index = creation.await.context("the node is running")??;
-    let gateway_machine = fixture.owner.process.machine;
-    let shards = cluster.wait_until_green().await?.shards;
-    let owners = shards
-        .iter()
-        .filter(|shard| shard.index == "large")
-        .filter_map(|shard| shard.owner.as_ref()?.parse().ok());
-    let slow_machine = { owners }
-        .find(|machine| *machine != gateway_machine)
-        .context("another node has a shard")?;
-    let old_count = fixture.sum_counters("batches_aborted").await;
-    for message_type in ["Prepare", "StatusRequests"] {
-        cluster.network.add_selective_fault(
-            &[gateway_machine],
-            &[slow_machine],
-            Some(message_type),
-            LinkFault::Hold,
-            transfer_duration,
-        );
-    }
-    let write = fixture.owner.call_node(|node| async move {
-        let keys = Vec::from_iter((0..120).map(|number| number.to_string()));
-        let keys = Vec::from_iter(keys.iter().map(String::as_str));
-        let source = json!({"data": "x".repeat(200_000)});
-        write_rows(&node, &index, OperationKind::Index, &keys, &source).await
-    });
-    write.await.context("the node is running")??;
-    Ok(fixture.sum_counters("batches_aborted").await - old_count)
-}
-
-#[test]
-fn large_batch_commits_although_its_prepares_arrive_seconds_apart() {
-    run_directed(1, TOPOLOGY, async |fixture| {
-        let abort_count = write_over_slow_link(fixture, 3 * SECOND).await?;
-        ensure!(abort_count == 0, "the batch was aborted");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: a prepare that needs over 5 s is aborted")]
-fn known_issue_batch_whose_transfer_exceeds_the_prepare_age_limit_is_aborted() {
-    let abort_count = std::sync::atomic::AtomicU64::new(0);
-    run_directed(1, TOPOLOGY, async |fixture| {
-        abort_count.store(write_over_slow_link(fixture, 6 * SECOND).await?, Relaxed);
-        Ok(())
-    });
-    assert!(
-        abort_count.into_inner() == 0,
-        "known issue: a prepare that needs over 5 s is aborted"
-    );
-}
-
 #[test]
 fn snapshot_outlasts_a_pause_for_which_its_node_is_removed() {
     run_directed(4, TOPOLOGY, async |fixture| {
@@ -458,32 +395,4 @@ fn drain_does_not_wait_for_a_change_by_query_that_has_ended_during_a_partition()
         let result = tokio::time::timeout(20 * SECOND, drain).await;
         result.context("the drain waits for a change that has ended")
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unrelated new field aborts a batch in transit")]
-fn known_issue_batch_in_transit_is_aborted_by_an_unrelated_new_field() {
-    let is_aborted = std::sync::atomic::AtomicBool::new(false);
-    run_directed(1, TOPOLOGY, async |fixture| {
-        let (gateway, index) = (fixture.choose_other_node(), fixture.workload.index.clone());
-        let change = CatalogChange::MergeMappings {
-            index_names: vec![index.definition.name.clone()],
-            mappings_json: json!({"properties": {"unrelated": {"type": "long"}}}).to_string(),
-        };
-        let machines = [gateway.process.machine, fixture.owner.process.machine];
-        let network = &fixture.workload.cluster.network;
-        for message_type in ["Prepare", "StatusRequests"].map(Some) {
-            let (from, to) = machines.split_at(1);
-            network.add_selective_fault(from, to, message_type, LinkFault::Hold, SECOND / 2);
-        }
-        let write = send_delete(&gateway, index, WriteOrigin::default());
-        let update = gateway.call_node(|node| async move { node.change_catalog(change).await });
-        update.await.context("the node is running")??;
-        is_aborted.store(write.await == Some(ErrorKind::OutdatedDefinition), Relaxed);
-        Ok(())
-    });
-    assert!(
-        !is_aborted.into_inner(),
-        "known issue: an unrelated new field aborts a batch in transit"
-    );
 }

@@ -14,6 +14,7 @@ mod drains;
 mod fencing;
 mod gateways;
 mod hedged_reads;
+mod large_writes;
 mod lease;
 mod message_counts;
 mod missing_objects;
