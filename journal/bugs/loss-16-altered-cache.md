@@ -46,3 +46,14 @@ Block checksums take 1/256 of the size of the indexes in memory, and one more pa
 | CPU per vector search, µs | 564, 589, 599 | 555, 619, 589 |
 | Resident memory of the largest node, GiB | 1.68, 1.67, 1.71 | 1.68, 1.66, 1.67 |
 | Of that anonymous, with the copies | 1.30, 1.30, 1.33 | 1.64, 1.60, 1.63 |
+
+The block checksums, as a node's CPU time per search in ms: 400,000 rows with uniformly random vectors of 16 dimensions, three alternating runs on a heavily loaded machine.
+`--memory-mib=1` prevented the copies. Only `knn` without copies differs by more than the noise, and was not profiled.
+
+| Search | Copied, before | Copied, after | Not copied, before | Not copied, after |
+|---|---|---|---|---|
+| Rare terms | 1.6-2.3 | 1.6-1.9 | 3.3-3.9 | 3.4-3.8 |
+| Common terms | 1.9-2.6 | 1.8-2.2 | 3.6-4.0 | 4.1 |
+| Sorted filter | 1.9-2.5 | 2.0-2.4 | 3.3-4.2 | 3.5-3.9 |
+| `knn` | 2.9-3.2 | 2.9-3.6 | 3.9-5.5 | 15-17 |
+| Exact vector scan | 25-31 | 19-22 | 26-53 | 34-63 |
