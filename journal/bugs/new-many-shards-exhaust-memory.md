@@ -9,4 +9,14 @@ Dividing `--memtable-mib` by the replica count was rejected: on a node with 1,00
 
 **Test.** `unflushed_writes_of_many_shards_stay_within_the_limit_of_their_node`. Without the limit, its logs reach 24 MiB instead of at most 4 and 10.
 
-**Cost.** Smaller flushes on small nodes. A standby with less memory than its owner delays writes until the owner's next flush.
+**Cost.** Smaller flushes on small nodes.
+
+**Regressions of the first version,** found by the owners tester and the replay tester.
+
+| Effect | Fix | Test |
+|---|---|---|
+| A standby with less memory than its owner closed the write window until the next timed flush | It asks its owner to flush | The last seed of the test above |
+| During an upgrade it did so too, and counted as slow | Below cluster version 3, a standby obeys only the limits that an old owner has | The testers' scripts |
+| A load of 16 shards gave a small index 429 | The share for write pressure is per index | `load_of_many_shards_does_not_delay_a_small_index` |
+
+A lagging standby exerts no pressure, so it is reopened at 1.5 times the node's limit.

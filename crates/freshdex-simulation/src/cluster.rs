@@ -80,6 +80,7 @@ struct Machine {
     is_draining: bool,
     zone: Option<String>,
     supports_next_version: bool,
+    max_unflushed_bytes: Option<u64>,
 }
 
 pub struct Cluster {
@@ -109,6 +110,15 @@ impl Cluster {
         Arc::new(cluster)
     }
 
+    /// Overrides [`NodeConfig::max_unflushed_bytes`] for the later nodes of `machine`.
+    pub fn limit_unflushed_bytes(&self, machine: usize, limit_bytes: u64) {
+        self.machines
+            .lock()
+            .entry(machine)
+            .or_default()
+            .max_unflushed_bytes = Some(limit_bytes);
+    }
+
     /// Returns a cluster without nodes, on the same network and on `store`. Its machines need numbers of their own.
     pub fn create_neighbor(&self, store: Arc<SimulatedStore>) -> Arc<Self> {
         Arc::new(Self {
@@ -130,6 +140,7 @@ impl Cluster {
             running: running @ None,
             zone,
             supports_next_version,
+            max_unflushed_bytes,
             ..
         } = machines.entry(machine).or_default()
         else {
@@ -164,6 +175,7 @@ impl Cluster {
         process_ids.push(id);
         let config = NodeConfig {
             supports_next_version: *supports_next_version,
+            max_unflushed_bytes: max_unflushed_bytes.unwrap_or(self.config.max_unflushed_bytes),
             ..self.config.clone()
         };
         let node = Node::start(config, resources);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
@@ -10,16 +11,17 @@ use freshdex_shard::{MaintenanceStep, Priority, ShardStatistics, ShardWriter};
 use freshdex_wal::LogPosition;
 
 use super::reclamation::Reclamation;
+use super::requests::{MaintenanceGoal, MaintenanceRequest};
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
 use super::storage::scrubber::scrub_files;
 use super::unflushed_budget::UnflushedShare;
 use super::utilization::ApplyUtilization;
 use super::{EventSender, ReplicaEvent};
-use crate::catalog::Watermark;
+use crate::catalog::{NodeId, Watermark};
 use crate::commit::history::History;
 use crate::commit::{BatchId, CommittedBatch, Payload};
-use crate::rpc::Context;
+use crate::rpc::{Alternative, Context};
 
 /// A job reports its progress after these many operations. Its first batches have waited longest, for the slow PUT
 /// that held back all of them, so they are acknowledged without waiting for the others.
@@ -36,7 +38,10 @@ const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 /// A standby that lags or is unhealthy exerts no admission pressure, so it is reopened at this many full memtables.
 /// The default of 4 GiB is eight times the stream that an owner retains for a standby that catches up.
 const MAX_STANDBY_MEMTABLES: u64 = 32;
+/// It is also reopened at this multiple of the node's limit of unflushed writes.
+const MAX_STANDBY_USAGE: f32 = 1.5;
 
+const FLUSH_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Engine {
@@ -46,6 +51,8 @@ pub(super) struct Engine {
     /// Of the batches that `history` keeps until a flush. Writes that change little make them larger than the memtables.
     unflushed_log_bytes: u64,
     unflushed_share: UnflushedShare,
+    /// A standby's last one, with its send time.
+    flush_request: Option<(Time, TaskHandle)>,
     /// Of the last received freeze.
     freeze_timestamp: Timestamp,
     /// Everything up to it is applied.
@@ -89,8 +96,10 @@ impl Engine {
             statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
             storage,
             unflushed_log_bytes: 0,
+            flush_request: None,
             unflushed_share: UnflushedShare::new(
                 events.host.unflushed_totals.clone(),
+                events.key.index_id,
                 context.config.max_unflushed_bytes,
             ),
             freeze_timestamp: Timestamp::ZERO,
@@ -222,7 +231,17 @@ impl Engine {
         self.history
             .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
-        self.unflushed_log_bytes = self.count_log_bytes_after(flushed_timestamp);
+        let remote_owner = context
+            .state
+            .find_owner(self.events.key)
+            .filter(|owner| *owner != context.node_id);
+        // An owner of an earlier release flushes neither by the size of its log nor on request.
+        let can_cause_flush =
+            remote_owner.is_none() || context.state.get_cluster_version() >= ClusterVersion::V3;
+        self.unflushed_log_bytes = match can_cause_flush {
+            true => self.count_log_bytes_after(flushed_timestamp),
+            false => 0,
+        };
         let batches = self
             .history
             .truncate_stream(flushed_timestamp, stream_needed_after);
@@ -240,6 +259,11 @@ impl Engine {
                 0 => 0,
                 _ => self.get_unflushed_bytes(),
             });
+        if let Some(owner) = remote_owner
+            && self.exceeds_memory_share()
+        {
+            self.request_flush(context, owner);
+        }
         if let Some(writer) = &mut self.writer {
             self.reclamation.check_memory(context, writer);
         }
@@ -262,6 +286,24 @@ impl Engine {
                 "flushes or merges are behind; delaying writes"
             );
         }
+    }
+
+    fn request_flush(&mut self, context: &Context, owner: NodeId) {
+        if self
+            .flush_request
+            .as_ref()
+            .is_some_and(|(time, _)| context.get_elapsed(*time) < FLUSH_REQUEST_INTERVAL)
+        {
+            return;
+        }
+        let host = self.events.host.clone();
+        let request = MaintenanceRequest {
+            key: self.events.key,
+            goal: MaintenanceGoal::Flush,
+            through: self.history.get_last_timestamp(),
+        };
+        let call = async move { drop(host.call_node(owner, request, Alternative::None).await) };
+        self.flush_request = Some((context.now, context.runtime.spawn(Executor::Request, call)));
     }
 
     /// Returns the step that the owner should log now. There is none during an apply job or under admission pressure.
@@ -305,7 +347,11 @@ impl Engine {
 
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
     pub(super) fn exceeds_standby_memory_limit(&self) -> bool {
-        self.get_unflushed_bytes() > self.events.host.config.freeze_bytes * MAX_STANDBY_MEMTABLES
+        let exceeds_node_limit = self.unflushed_share.needs_flush()
+            && self.unflushed_share.get_usage() > MAX_STANDBY_USAGE;
+        (exceeds_node_limit
+            || self.get_unflushed_bytes()
+                > self.events.host.config.freeze_bytes * MAX_STANDBY_MEMTABLES)
             && self.storage.has_pending_manifest()
     }
 
@@ -335,7 +381,7 @@ impl Engine {
             self.get_unflushed_bytes() as f32
                 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
                 - 1.0,
-            self.unflushed_share.get_pressure(),
+            self.unflushed_share.get_usage() * 2.0 - 1.0,
             tiers.run_bytes as f32 / config.max_merge_backlog_bytes as f32 * 3.0 - 2.0,
             self.statistics.source_count as f32 / MAX_SOURCE_COUNT * 3.0 - 2.0,
         ];

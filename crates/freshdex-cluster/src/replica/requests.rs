@@ -29,7 +29,7 @@ pub(crate) enum MaintenanceGoal {
 pub(crate) struct MaintenanceRequest {
     pub key: ShardKey,
     pub goal: MaintenanceGoal,
-    /// The timestamp of a freeze.
+    /// The timestamp of a freeze. For a flush, the owner logs one if none follows this.
     pub through: Timestamp,
 }
 
@@ -41,6 +41,9 @@ impl Request for MaintenanceRequest {
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<bool> {
         let Self { key, goal, through } = self;
         let storage = host.find_storage(key)?;
+        if goal == MaintenanceGoal::Flush {
+            storage.request_freeze(through);
+        }
         let mut signals = storage.signals.lock();
         let table = &storage.get_manifest().table;
         let mut is_reached = table.get_flushed_timestamp() >= through;

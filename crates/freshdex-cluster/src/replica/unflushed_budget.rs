@@ -1,30 +1,37 @@
 //! Bounds the unflushed writes of all replicas of a node together.
 //!
-//! From a quarter of the limit on, the large replicas flush, and from half of it they delay writes. A replica is large
-//! above an equal share of that quarter, so the others stay within it.
+//! From a quarter of the limit on, each replica above an equal share of that quarter flushes. From half of it on, each
+//! index above an equal share of that half delays its writes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// Only the control loop uses it.
+use freshdex_core::service::IndexId;
+use parking_lot::Mutex;
+
+pub(super) type UnflushedTotals = Mutex<Totals>;
+
+/// It counts only the replicas and indexes that have unflushed writes.
 #[derive(Default)]
-pub(super) struct UnflushedTotals {
-    size_bytes: AtomicU64,
-    /// Of those with unflushed writes.
-    replica_count: AtomicU64,
+pub(super) struct Totals {
+    size_bytes: u64,
+    replica_count: u64,
+    index_bytes: BTreeMap<IndexId, u64>,
 }
 
 /// One replica's part of the totals.
 pub(super) struct UnflushedShare {
     totals: Arc<UnflushedTotals>,
+    index_id: IndexId,
     limit_bytes: u64,
     size_bytes: u64,
 }
 
 impl UnflushedShare {
-    pub(super) fn new(totals: Arc<UnflushedTotals>, limit_bytes: u64) -> Self {
+    pub(super) fn new(totals: Arc<UnflushedTotals>, index_id: IndexId, limit_bytes: u64) -> Self {
         Self {
             totals,
+            index_id,
             limit_bytes,
             size_bytes: 0,
         }
@@ -32,25 +39,28 @@ impl UnflushedShare {
 
     pub(super) fn set_size(&mut self, size_bytes: u64) {
         let old_bytes = std::mem::replace(&mut self.size_bytes, size_bytes);
-        let totals = &self.totals;
-        totals.size_bytes.fetch_add(size_bytes, Relaxed);
-        totals.size_bytes.fetch_sub(old_bytes, Relaxed);
-        totals.replica_count.fetch_add(size_bytes.min(1), Relaxed);
-        totals.replica_count.fetch_sub(old_bytes.min(1), Relaxed);
+        let mut totals = self.totals.lock();
+        totals.size_bytes = totals.size_bytes + size_bytes - old_bytes;
+        totals.replica_count = totals.replica_count + size_bytes.min(1) - old_bytes.min(1);
+        let index_bytes =
+            totals.index_bytes.remove(&self.index_id).unwrap_or(0) + size_bytes - old_bytes;
+        if index_bytes > 0 {
+            totals.index_bytes.insert(self.index_id, index_bytes);
+        }
     }
 
     pub(super) fn needs_flush(&self) -> bool {
-        let threshold_bytes = self.limit_bytes / 4;
-        self.totals.size_bytes.load(Relaxed) > threshold_bytes
-            && self.size_bytes * self.totals.replica_count.load(Relaxed) > threshold_bytes
+        let (totals, threshold_bytes) = (self.totals.lock(), self.limit_bytes / 4);
+        totals.size_bytes > threshold_bytes
+            && self.size_bytes * totals.replica_count > threshold_bytes
     }
 
-    /// Returns the admission pressure, which is 1 at the limit and not positive below half of it.
-    pub(super) fn get_pressure(&self) -> f32 {
-        match self.needs_flush() {
-            true => {
-                self.totals.size_bytes.load(Relaxed) as f32 / self.limit_bytes as f32 * 2.0 - 1.0
-            }
+    /// Returns the node's total as a fraction of the limit, or 0 if this replica's index is within its share.
+    pub(super) fn get_usage(&self) -> f32 {
+        let totals = self.totals.lock();
+        let index_bytes = totals.index_bytes.get(&self.index_id).unwrap_or(&0);
+        match index_bytes * totals.index_bytes.len() as u64 > self.limit_bytes / 2 {
+            true => totals.size_bytes as f32 / self.limit_bytes as f32,
             false => 0.0,
         }
     }
@@ -59,5 +69,28 @@ impl UnflushedShare {
 impl Drop for UnflushedShare {
     fn drop(&mut self) {
         self.set_size(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn load_of_many_shards_does_not_delay_a_small_index() {
+        let totals = Arc::<UnflushedTotals>::default();
+        let create_share = |index_id| {
+            let mut share = UnflushedShare::new(totals.clone(), index_id, 160);
+            share.set_size(10);
+            share
+        };
+        let loaded_shares = [1; 15].map(create_share);
+        let other_share = create_share(2);
+        assert_eq!(
+            [&loaded_shares[0], &other_share].map(UnflushedShare::get_usage),
+            [1.0, 0.0]
+        );
+        drop(loaded_shares);
+        assert!(!other_share.needs_flush());
     }
 }

@@ -218,6 +218,7 @@ fn writes_that_change_no_row_cause_flushes_and_backpressure() {
     });
 }
 
+/// In the last seed, a node with more memory owns half of the shards.
 #[test]
 fn unflushed_writes_of_many_shards_stay_within_the_limit_of_their_node() {
     const LIMIT_BYTES: usize = 8 << 20;
@@ -228,9 +229,13 @@ fn unflushed_writes_of_many_shards_stay_within_the_limit_of_their_node() {
         ..create_node_config()
     };
     let body = br#"{"settings": {"number_of_shards": 16}, "mappings": {"dynamic": false}}"#;
-    assert_seeds_pass(2, |seed| {
+    assert_seeds_pass(3, |seed| {
         run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, config.clone(), 1);
+            if seed == 2 {
+                cluster.limit_unflushed_bytes(1, u64::MAX);
+                cluster.start_node(1);
+            }
             cluster.wait_until_green().await?;
             let (gateway, definition) = (
                 cluster.choose_gateway().await,
@@ -240,7 +245,7 @@ fn unflushed_writes_of_many_shards_stay_within_the_limit_of_their_node() {
                 gateway.call_node(|node| async move { node.create_index(definition).await });
             let index = creation.await.context("the gateway was killed")??;
             let (are_flushes_blocked, max_bytes) =
-                [(false, LIMIT_BYTES / 2), (true, LIMIT_BYTES * 5 / 4)][seed as usize];
+                [(false, LIMIT_BYTES / 2), (true, LIMIT_BYTES * 5 / 4)][seed as usize % 2];
             cluster.store.add_rule(3600 * SECOND, move |request| {
                 let is_manifest = request.object_kind == ObjectKind::Manifest;
                 (is_manifest && are_flushes_blocked).then_some(StoreFault::Hold)

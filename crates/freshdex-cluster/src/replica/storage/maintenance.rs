@@ -288,7 +288,7 @@ impl Maintainer<'_> {
                 .upload_merge_output(self.host, files, limit)
                 .await?;
             let required_timestamp = edit.get_required_flushed_timestamp();
-            self.request_freeze(required_timestamp);
+            self.storage.request_freeze(required_timestamp);
             wait_until(self.host, || {
                 self.storage.get_manifest().table.get_flushed_timestamp() >= required_timestamp
             })
@@ -300,16 +300,12 @@ impl Maintainer<'_> {
     /// Files without any segment prove the loss of a log, so the child of a split logs a batch before it uploads one.
     async fn wait_for_first_freeze(&self) {
         let inherited_timestamp = self.storage.get_manifest().get_inherited_timestamp();
-        self.request_freeze(Timestamp(inherited_timestamp.0 + 1));
+        self.storage
+            .request_freeze(Timestamp(inherited_timestamp.0 + 1));
         wait_until(self.host, || {
             self.storage.signals.lock().frozen_through > inherited_timestamp
         })
         .await;
-    }
-
-    fn request_freeze(&self, timestamp: Timestamp) {
-        let mut signals = self.storage.signals.lock();
-        signals.requested_freeze = signals.requested_freeze.max(timestamp);
     }
 
     async fn commit_edit(&self, kind: JobKind, edit: &TableEdit) -> Result<(), ReplicaEvent> {
@@ -367,4 +363,12 @@ fn run_verified_job(job: Job) -> Result<TableEdit, JobError> {
     let result = contain_panic(|| job.run());
     inputs.verify_files().map_err(JobError::CorruptInput)?;
     Ok(result.expect("a job with intact inputs does not panic")?)
+}
+
+impl ReplicaStorage {
+    /// Makes the owner log a freeze, unless one has followed `timestamp`.
+    pub(crate) fn request_freeze(&self, timestamp: Timestamp) {
+        let mut signals = self.signals.lock();
+        signals.requested_freeze = signals.requested_freeze.max(timestamp);
+    }
 }
