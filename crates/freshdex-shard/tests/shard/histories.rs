@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
-use freshdex_core::operation::{OperationKind, OperationResult};
+use freshdex_core::operation::{OperationKind, OperationResult, SemanticsVersion};
 use freshdex_shard::{Job, MaintenanceStep, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -25,6 +25,8 @@ enum LogRecord {
 struct History {
     random: StdRng,
     key_count: u32,
+    /// Whether all writes have the current semantics version, so that no repair runs and hides their errors.
+    is_current_only: bool,
     generator: WriteGenerator,
     owner: TestShard,
     standby: (Arc<Shard>, ShardWriter),
@@ -68,7 +70,12 @@ impl History {
         self.apply_writes(writes);
     }
 
-    fn apply_writes(&mut self, writes: Vec<Write>) {
+    fn apply_writes(&mut self, mut writes: Vec<Write>) {
+        if self.is_current_only {
+            writes
+                .iter_mut()
+                .for_each(|write| write.semantics = SemanticsVersion::CURRENT);
+        }
         self.owner.clock_millis += self.random.random_range(0..100);
         let results = self.owner.apply_writes(&writes);
         writes
@@ -80,9 +87,11 @@ impl History {
             results,
         ));
         // It changes nothing unless an operation of an earlier semantics version has left a row wrong.
-        self.apply_step(MaintenanceStep::RepairRows {
-            max_bytes: u32::MAX,
-        });
+        if !self.is_current_only {
+            self.apply_step(MaintenanceStep::RepairRows {
+                max_bytes: u32::MAX,
+            });
+        }
         let rows = read_rows(&self.owner.get_snapshot());
         assert_eq!(
             rows.iter()
@@ -250,15 +259,21 @@ impl History {
 fn every_snapshot_of_every_replica_matches_model() {
     let seed_count =
         std::env::var("FRESHDEX_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
-    run_histories(seed_count, false);
+    run_histories(seed_count, false, false);
 }
 
 #[test]
 fn scripts_and_returned_sources_match_model_on_every_replica() {
-    run_histories(4, true);
+    run_histories(4, true, false);
 }
 
-fn run_histories(seed_count: u64, has_extensions: bool) {
+#[test]
+fn writes_of_the_current_version_match_model_without_repair() {
+    run_histories(12, false, true);
+    run_histories(4, true, true);
+}
+
+fn run_histories(seed_count: u64, has_extensions: bool, is_current_only: bool) {
     for seed in 0..seed_count {
         println!("seed {seed}");
         let sort_fields: [&[_]; 4] = [
@@ -274,6 +289,7 @@ fn run_histories(seed_count: u64, has_extensions: bool) {
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             key_count: [4, 40, 200][seed as usize % 3],
+            is_current_only,
             generator: WriteGenerator::new(has_extensions),
             standby: owner.open_replica(),
             owner,

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use freshdex_core::operation::{OperationKind, SemanticsVersion, SourceValue};
+use freshdex_core::document::encode_document;
+use freshdex_core::operation::{MembersEncoder, OperationKind, SemanticsVersion, SourceValue};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::{FieldValue, extract_fitting_values};
 use freshdex_core::{EntryId, FieldId, RowId, Schema};
@@ -65,7 +66,17 @@ impl ExpectedValues {
     }
 }
 
+/// Also asserts that each source is valid for the snapshot's schema.
 pub fn verify_indexes(snapshot: &Snapshot, rows: &BTreeMap<String, Row>) {
+    for row in rows.values() {
+        let json = row.source.to_string();
+        encode_document(
+            snapshot.get_schema(),
+            json.as_bytes(),
+            &mut MembersEncoder::new(&mut Vec::new()),
+        )
+        .unwrap();
+    }
     verify_rows_with_schemas(snapshot, rows, |_| snapshot.get_schema());
 }
 
