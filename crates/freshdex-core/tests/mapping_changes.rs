@@ -255,6 +255,41 @@ fn strict_object_without_fields_of_format_version_1_still_takes_any_member() {
     }
 }
 
+#[test]
+fn new_copy_target_truncates_no_fraction_of_its_document() {
+    let rule = json!({"match": "*price", "mapping": {"type": "double", "copy_to": "all"}});
+    let definition =
+        create_definition(json!({"mappings": {"dynamic_templates": [{"prices": rule}]}}));
+    for (json, is_accepted) in [
+        (r#"{"offers":[{"price":10},{"price":9.99}]}"#, false),
+        (r#"{"list_price":10,"sale_price":9.99}"#, false),
+        (r#"{"all":10,"price":9.99}"#, false),
+        (r#"{"list_price":10,"sale_price":9}"#, true),
+        (r#"{"list_price":9.99,"sale_price":9}"#, true),
+    ] {
+        let document = JsonValue::parse_text(json).unwrap();
+        let result = (definition.schema.clone()).add_fields_of(&document, &mut Vec::new());
+        assert_eq!(result.is_ok(), is_accepted, "{json}: {result:?}");
+    }
+}
+
+#[test]
+fn new_copy_targets_can_copy_to_each_other() {
+    let rule = json!({"mapping": {"type": "keyword", "copy_to": ["all", "suggest"]}});
+    let definition =
+        create_definition(json!({"mappings": {"dynamic_templates": [{"strings": rule}]}}));
+    let new_fields = detect_fields(&definition, json!({"color": "red"}));
+    let schema = definition.add_new_fields(&[new_fields]).unwrap().schema;
+    let input_counts = schema
+        .members
+        .iter()
+        .map(|member| (member.name.as_str(), member.inputs.len()));
+    assert_eq!(
+        Vec::from_iter(input_counts),
+        [("all", 2), ("suggest", 2), ("color", 3)]
+    );
+}
+
 fn assert_document_is_mapped(mappings: Value, document: &str) {
     let mut schema = create_definition(json!({"mappings": mappings})).schema;
     let document = JsonValue::parse_text(document).unwrap();
@@ -274,4 +309,14 @@ fn known_issue_dynamic_template_cannot_copy_to_a_mapped_top_level_keyword() {
     let rule = json!({"mapping": {"type": "keyword", "copy_to": "all"}});
     let mappings = json!({"dynamic_templates": [{"strings": rule}], "properties": {"all": {"type": "keyword"}}});
     assert_document_is_mapped(mappings, r#"{"color":"red"}"#);
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_dynamic_template_cannot_name_a_copy_target_that_stays_unmapped() {
+    let rule = json!({"mapping": {"type": "keyword", "copy_to": "{name}_all"}});
+    assert_document_is_mapped(
+        json!({"dynamic_templates": [{"strings": rule}]}),
+        r#"{"color":"red"}"#,
+    );
 }

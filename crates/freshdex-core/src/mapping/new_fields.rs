@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::join_path;
-use super::properties::SchemaBuilder;
+use super::properties::{CopyRule, SchemaBuilder, check_input_count};
 use crate::json::JsonValue;
 use crate::operation::SourceValue;
 use crate::schema::{Dynamic, FieldKind};
@@ -46,15 +46,22 @@ impl Schema {
             new_fields: Some(new_fields),
             checks_all_objects: false,
             first_integers: BTreeMap::new(),
+            copies: BTreeMap::new(),
             is_in_copy_target: false,
         };
         let result = visitor.visit_object("", visitor.schema.get_root_dynamic(), document);
         *self = visitor.schema.into_owned();
-        result
+        result?;
+        SchemaBuilder::add_copy_rules(self, visitor.copies.into_values().flatten().collect())
     }
 
     /// Adds `field`, unless its path or that of a parent has been given another meaning. Returns whether it was added.
-    pub(super) fn add_new_field(&mut self, field: &NewField) -> Result<bool> {
+    /// Its `copy_to` rules are appended to `copies`, so that the new fields of a document can copy to each other.
+    pub(super) fn add_new_field(
+        &mut self,
+        field: &NewField,
+        copies: &mut Vec<CopyRule>,
+    ) -> Result<bool> {
         let parent_path = field.path.rsplit_once('.').map_or("", |(parent, _)| parent);
         let has_parent = self
             .objects
@@ -67,7 +74,8 @@ impl Schema {
             return Ok(false);
         }
         let mapping = JsonValue::parse_request(&field.mapping_json)?;
-        SchemaBuilder::new(self).add_one_property(&field.path, &mapping)?;
+        copies.extend(SchemaBuilder::new(self).add_one_property(&field.path, &mapping)?);
+        check_input_count(copies.len())?;
         Ok(true)
     }
 
@@ -103,6 +111,7 @@ impl Schema {
             schema: Cow::Borrowed(self),
             new_fields: None,
             checks_all_objects,
+            copies: BTreeMap::new(),
             first_integers: BTreeMap::new(),
             is_in_copy_target: false,
         };
@@ -118,6 +127,8 @@ struct Visitor<'a> {
     checks_all_objects: bool,
     /// The JSON text of the value that has mapped each new integer field, by path.
     first_integers: BTreeMap<String, String>,
+    /// The `copy_to` rules of each new field, by path.
+    copies: BTreeMap<String, Vec<CopyRule>>,
     /// A copied value is not copied again, so it maps no further target.
     is_in_copy_target: bool,
 }
@@ -174,6 +185,19 @@ impl Visitor<'_> {
                 return Err(create_strict_error(name, parent_name.unwrap_or("_doc")));
             }
         }
+        let targets = self
+            .copies
+            .get(&path)
+            .into_iter()
+            .flatten()
+            .map(|copy| &copy.target);
+        for target in Vec::from_iter(
+            targets
+                .filter(|target| self.first_integers.contains_key(*target))
+                .cloned(),
+        ) {
+            self.check_later_values(&target, Dynamic::True, value)?;
+        }
         let Some(object) = self
             .schema
             .objects
@@ -220,7 +244,11 @@ impl Visitor<'_> {
             path: path.to_owned(),
             mapping_json: self.map_copy_targets(path, mapping_json, value)?,
         };
-        self.schema.to_mut().add_new_field(&field)?;
+        let copies = self.copies.entry(path.to_owned()).or_default();
+        self.schema.to_mut().add_new_field(&field, copies)?;
+        if !copies.is_empty() {
+            check_input_count(self.copies.values().map(Vec::len).sum())?;
+        }
         if let Some(new_fields) = &mut self.new_fields {
             new_fields.push(field);
         }

@@ -15,9 +15,9 @@ const MAX_FIELD_NAME_BYTES: usize = 1024;
 const MAX_INPUT_COUNT: usize = 20_000;
 
 /// A leaf and one of its `copy_to` targets.
-struct CopyRule {
+pub(super) struct CopyRule {
     source: String,
-    target: String,
+    pub target: String,
 }
 
 pub(super) struct SchemaBuilder<'a> {
@@ -74,9 +74,25 @@ impl<'a> SchemaBuilder<'a> {
         self.add_copies()
     }
 
-    pub fn add_one_property(mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
+    /// Returns the property's `copy_to` rules for [`Self::add_copy_rules`], because their targets may be mapped later.
+    pub fn add_one_property(
+        mut self,
+        path: &str,
+        mapping: &JsonValue<'_>,
+    ) -> Result<Vec<CopyRule>> {
         self.add_property(path, mapping)?;
-        self.add_copies()
+        Ok(self.copies)
+    }
+
+    pub fn add_copy_rules(schema: &'a mut Schema, copies: Vec<CopyRule>) -> Result<()> {
+        if copies.is_empty() {
+            return Ok(());
+        }
+        Self {
+            copies,
+            ..Self::new(schema)
+        }
+        .add_copies()
     }
 
     fn add_properties(&mut self, parent_path: &str, properties: &JsonValue<'_>) -> Result<()> {
@@ -366,7 +382,7 @@ fn create_shape_error(path: &str) -> Error {
     create_field_error(path, "is both an object and a leaf field")
 }
 
-fn check_input_count(input_count: usize) -> Result<()> {
+pub(super) fn check_input_count(input_count: usize) -> Result<()> {
     if input_count > MAX_INPUT_COUNT {
         return Err(Error::invalid_request(format!(
             "mapping exceeds the limit of {MAX_INPUT_COUNT} fields and [copy_to] targets"

@@ -65,8 +65,9 @@ impl IndexDefinition {
         for new_fields in documents {
             let (update_count, old_bytes) = (updates.len(), mappings_bytes);
             let result: Result<()> = definition.schema.apply_change(|schema| {
+                let mut copies = Vec::new();
                 for field in new_fields {
-                    if schema.add_new_field(field)? {
+                    if schema.add_new_field(field, &mut copies)? {
                         NewField::reserve_size(std::slice::from_ref(field), &mut mappings_bytes)?;
                         updates.push(wrap_property(
                             &field.path,
@@ -74,7 +75,7 @@ impl IndexDefinition {
                         ));
                     }
                 }
-                Ok(())
+                SchemaBuilder::add_copy_rules(schema, copies)
             });
             if result.is_err() {
                 updates.truncate(update_count);
