@@ -26,12 +26,17 @@ pub struct Script {
     /// Whether `ctx._source` is used in another way too.
     pub(crate) has_computed_members: bool,
     pub(crate) calls_remove: bool,
+    /// The length of `statements` at the end of each block.
+    pub(crate) branch_ends: BTreeSet<usize>,
+    /// Whether a run of `statements` on sample values can miss a key that the script writes.
+    pub(crate) has_unpredictable_keys: bool,
 }
 
 impl Script {
     pub fn compile_text(text: &str) -> Result<Self, ScriptError> {
         let mut compiler = Compiler::default();
         compiler.compile_block(&parse_script(text)?)?;
+        compiler.script.has_unpredictable_keys |= compiler.nested_write_count > 0;
         Ok(compiler.script)
     }
 
@@ -50,6 +55,8 @@ struct Compiler<'a> {
     script: Script,
     /// The variables in scope, by slot.
     locals: Vec<(&'a str, Type)>,
+    /// The writes that are no statements, and that a condition can therefore skip.
+    nested_write_count: usize,
 }
 
 fn encode_instruction(output: &mut Vec<u8>, instruction: Instruction<'_>) {
@@ -118,6 +125,7 @@ impl<'a> Compiler<'a> {
             self.compile_statement(statement)?;
         }
         self.locals.truncate(local_count);
+        self.script.branch_ends.insert(self.script.statements.len());
         Ok(())
     }
 
@@ -131,6 +139,7 @@ impl<'a> Compiler<'a> {
             }
             Statement::Expression(expression) => {
                 self.compile_expression(expression, Inferred)?;
+                self.nested_write_count -= usize::from(expression.is_write());
             }
             Statement::Declaration(declared, name, value) => {
                 self.compile_declaration(*declared, name, value.as_ref())?
@@ -216,6 +225,8 @@ impl<'a> Compiler<'a> {
         expression: &Expression<'a>,
         target: TargetType,
     ) -> ScriptResult<Type> {
+        self.script.has_unpredictable_keys |= expression.has_unpredictable_keys();
+        self.nested_write_count += usize::from(expression.is_write());
         let mut operand_type = Type::Def;
         let last_instruction = match expression {
             Expression::Constant(instruction) => *instruction,

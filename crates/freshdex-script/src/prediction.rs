@@ -20,6 +20,8 @@ const SAMPLE_TEXT: &str = "\u{fdd0}";
 /// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
 const WORK_PER_INPUT_BYTE: usize = 64;
 const MIN_WORK_BYTES: usize = 64 << 10;
+/// Each branch costs one more prediction. The row decides for a script with more.
+const MAX_BRANCH_COUNT: usize = 8;
 
 impl Script {
     fn names_only_leaves(&self, schema: &Schema) -> bool {
@@ -58,6 +60,35 @@ impl Script {
         schema: &Schema,
         params_json: &str,
     ) -> Result<Option<String>, ScriptError> {
+        self.predict_statements(schema, params_json, &self.statements)
+    }
+
+    /// Returns [`Self::predict_members`] for the end of the script and of each branch, whose values another branch can
+    /// overwrite. One of them fails if the row decides a key.
+    pub fn predict_branches(
+        &self,
+        schema: &Schema,
+        params_json: &str,
+    ) -> impl Iterator<Item = Result<Option<String>, ScriptError>> {
+        let needs_row = self.has_unpredictable_keys || self.branch_ends.len() > MAX_BRANCH_COUNT;
+        let last_prediction = match needs_row && !self.names_only_leaves(schema) {
+            true => Err(create_argument_error("the row decides the script's keys")),
+            false => self.predict_members(schema, params_json),
+        };
+        let branch_ends = self.branch_ends.range(..self.statements.len());
+        std::iter::once(last_prediction).chain(
+            branch_ends.map(move |&end| {
+                self.predict_statements(schema, params_json, &self.statements[..end])
+            }),
+        )
+    }
+
+    fn predict_statements(
+        &self,
+        schema: &Schema,
+        params_json: &str,
+        statements: &[Vec<u8>],
+    ) -> Result<Option<String>, ScriptError> {
         if self.may_write_old_values(schema) {
             return Err(create_argument_error(
                 "the script can write values that precede [dynamic]",
@@ -86,7 +117,7 @@ impl Script {
         let code_bytes: usize = self.statements.iter().map(Vec::len).sum();
         run.heap
             .limit_work(MIN_WORK_BYTES + WORK_PER_INPUT_BYTE * (code_bytes + params_json.len()));
-        for code in &self.statements {
+        for code in statements {
             run.execute_code(code)?;
         }
         // Another branch may give these valid values.

@@ -66,6 +66,79 @@ impl<'a> Expression<'a> {
             returns_old_value: is_postfix,
         }))
     }
+
+    /// Returns whether the value is a number, a string or a boolean for every row.
+    pub fn is_scalar(&self) -> bool {
+        match self {
+            Self::Constant(instruction) => *instruction != Instruction::Null,
+            Self::Unary(Instruction::Cast(target), _) => *target <= Type::String,
+            Self::String(_) | Self::Unary(..) => true,
+            Self::Binary(_, rest) => !rest
+                .iter()
+                .any(|(operator, _)| matches!(operator, Operator::Elvis)),
+            _ => false,
+        }
+    }
+
+    /// Returns whether only literals and `params` decide the value.
+    pub fn is_row_independent(&self) -> bool {
+        let has_independent_key = |suffix: &Suffix<'_>| matches!(&suffix.selector, Selector::Key(key) if key.is_row_independent());
+        match self {
+            Self::Constant(_) | Self::String(_) | Self::Variable("params") => true,
+            Self::Unary(_, operand) => operand.is_row_independent(),
+            Self::Binary(first, rest) => {
+                first.is_row_independent()
+                    && rest.iter().all(|(_, right)| right.is_row_independent())
+            }
+            Self::Access(base, suffixes) => {
+                base.is_row_independent() && suffixes.iter().all(has_independent_key)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether the row can decide a key that this node uses, or choose between objects in it.
+    pub fn has_unpredictable_keys(&self) -> bool {
+        use Method::{Get, GetOrDefault, Put, PutIfAbsent};
+        match self {
+            Self::Map(entries) => entries.iter().any(|(key, _)| !key.is_row_independent()),
+            Self::Conditional(operands) => !operands[1..].iter().any(Self::is_scalar),
+            Self::Binary(_, rest) => rest
+                .iter()
+                .any(|(operator, right)| matches!(operator, Operator::Elvis) && !right.is_scalar()),
+            Self::Assignment(assignment) => {
+                assignment.target.has_unpredictable_keys()
+                    || matches!(assignment.target, Self::Variable(_))
+                        && assignment.operator.is_none()
+                        && !assignment.value.is_scalar()
+            }
+            Self::Access(_, suffixes) => suffixes.iter().any(|suffix| match &suffix.selector {
+                Selector::Key(key) => !key.is_row_independent(),
+                Selector::Call(method, arguments) => match (method, &arguments[..]) {
+                    (Get | Put, [key, ..]) => !key.is_row_independent(),
+                    (GetOrDefault | PutIfAbsent, [key, value]) => {
+                        !key.is_row_independent() || !value.is_scalar()
+                    }
+                    _ => false,
+                },
+            }),
+            _ => false,
+        }
+    }
+
+    /// Returns whether this node stores a value.
+    pub fn is_write(&self) -> bool {
+        use Method::{Add, AddAll, Put, PutAll, PutIfAbsent};
+        match self {
+            Self::Access(_, suffixes) => suffixes.iter().any(|suffix| {
+                matches!(
+                    suffix.selector,
+                    Selector::Call(Add | AddAll | Put | PutAll | PutIfAbsent, _)
+                )
+            }),
+            _ => matches!(self, Self::Assignment(_)),
+        }
+    }
 }
 
 impl Suffix<'_> {
