@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use freshdex_core::catalog::Access;
+use freshdex_core::catalog::{Access, resolve_name};
 use freshdex_core::service::Index;
 
 use super::parse_index_name;
@@ -63,6 +63,47 @@ impl IndexLookup {
             error if error.is_outdated_definition() && self.start_repetition() => Ok(()),
             error => Err(error),
         }
+    }
+}
+
+/// Resolves the names of one parse of a bulk. Each uncached lookup waits for a confirmation of the cluster state, so the
+/// names after the first such lookup share one listing.
+pub(super) struct BulkLookup {
+    lookup: IndexLookup,
+    has_missed_cache: bool,
+    listing: Option<Result<Vec<Index>, ApiError>>,
+}
+
+impl BulkLookup {
+    pub fn new(lookup: IndexLookup) -> Self {
+        Self {
+            lookup,
+            has_missed_cache: false,
+            listing: None,
+        }
+    }
+
+    pub async fn resolve_index(&mut self, api: &Api, name: &str) -> Result<Index, ApiError> {
+        let name = parse_index_name(Some(name))?;
+        if !self.has_missed_cache {
+            let index = self
+                .lookup
+                .resolve_index(api, Some(name), Access::Write)
+                .await;
+            let is_index_name = index
+                .as_ref()
+                .is_ok_and(|index| index.definition.name == name);
+            self.has_missed_cache = !(is_index_name && self.lookup.may_be_cached());
+            return index;
+        }
+        let listing = match &self.listing {
+            Some(listing) => listing,
+            None => self
+                .listing
+                .insert(api.service.list_indexes().await.map_err(ApiError::from)),
+        };
+        let indexes = listing.as_ref().map_err(ApiError::clone)?;
+        Ok(resolve_name(indexes.iter(), name, Access::Write)?.clone())
     }
 }
 

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
 use freshdex_core::Schema;
-use freshdex_core::catalog::Access;
+use freshdex_core::catalog::{Access, resolve_name};
 use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::service::{Index, IndexId};
 use tokio::sync::OnceCell;
@@ -91,21 +91,15 @@ impl ParsedBody {
             work.await.ok()
         };
         let keys = self.keys.get_or_init(list_keys).await.as_ref()?;
-        let mut current = None::<Index>;
+        let indexes = api.service.list_indexes().await.ok()?;
         for (name, _) in self.names.iter().filter(|(_, id)| *id == index.id) {
-            let resolved = api
-                .service
-                .resolve_index(name, Access::Write, false)
-                .await
-                .ok()?;
-            if resolved.id != index.id {
+            if resolve_name(indexes.iter(), name, Access::Write).ok()?.id != index.id {
                 return None;
             }
-            // The write fails if this first version is replaced while the other names are resolved.
-            current.get_or_insert(resolved);
         }
-        current.filter(|current| {
-            adds_only_other_paths(&index.definition.schema, &current.definition.schema, keys)
+        indexes.into_iter().find(|current| {
+            current.id == index.id
+                && adds_only_other_paths(&index.definition.schema, &current.definition.schema, keys)
         })
     }
 }

@@ -17,13 +17,16 @@ use crate::write::{RowRequest, StoredRows};
 pub async fn read_stored_rows(
     api: &Api,
     index: &Index,
-    request: RowRequest,
+    request: &RowRequest,
 ) -> Result<Arc<StoredRows>> {
-    let mut keys = Vec::from_iter(request.keys);
+    let mut keys = Vec::from_iter(request.keys.iter().cloned());
     keys.sort_by_cached_key(|key| !request.scripted_keys.contains(key));
     let needs_sources = request.needs_whole_sources || !request.member_names.is_empty();
-    let includes =
-        Vec::from_iter((request.member_names.into_iter()).filter(|_| !request.needs_whole_sources));
+    let includes = Vec::from_iter(
+        (request.member_names.iter())
+            .filter(|_| !request.needs_whole_sources)
+            .cloned(),
+    );
     let mut source_count = if needs_sources { keys.len() } else { 0 };
     let (mut documents, credit) = loop {
         match read_sources(api, index, &keys[..source_count], &includes).await? {
@@ -41,6 +44,7 @@ pub async fn read_stored_rows(
         .map(|(key, _)| key.clone());
     let missing_keys = Vec::from_iter(missing_keys);
     Ok(Arc::new(StoredRows {
+        index_id: index.id,
         deleted_versions: read_deleted_versions(api, index, missing_keys).await?,
         documents: keys.into_iter().zip(documents).collect(),
         _credit: credit,

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
-use super::lookup::confirm_error;
+use super::lookup::{BulkLookup, confirm_error};
 use super::resend::ParsedBody;
 use super::stored_rows::read_stored_rows;
 use super::templates::create_from_templates;
@@ -76,7 +76,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         let item_count = bulk.get_item_count();
         let batches = &mut bulk.batches[results.len()..];
         let preparations = (batches.iter_mut().zip(indexes))
-            .map(|(batch, index)| prepare_index(api, lookup, index, batch));
+            .map(|(batch, index)| prepare_index(api, lookup, index, batch, parsed_body.as_ref()));
         let mut indexes = join_all(preparations).await;
         // The next parse may group the items differently, so none is committed before it.
         if let Some(outdated) = indexes.iter().find(|index| is_outdated(index)).cloned()
@@ -132,6 +132,7 @@ async fn parse_bulk(
     bulk.allows_restore = request.role >= Role::Admin;
     bulk.requires_alias = request.parameters.get_flag("require_alias")?;
     let mut indexes = Vec::new();
+    let mut lookup = BulkLookup::new(lookup);
     loop {
         // The first step ends at the first action line.
         let is_short_step = indexes.is_empty() && body.starts_with(b"{");
@@ -147,7 +148,7 @@ async fn parse_bulk(
         let next_name;
         (next_name, bulk) = api.body_reader.run_sized_work(size_bytes, parse).await?;
         let Some(name) = next_name else { break };
-        let mut index = lookup.resolve_index(api, Some(&name), Access::Write).await;
+        let mut index = lookup.resolve_index(api, &name).await;
         if let Ok(Index { definition, .. }) = &index
             && bulk.has_kept_batch(&definition.name)
         {
@@ -282,25 +283,45 @@ async fn prepare_index(
     lookup: IndexLookup,
     index: Result<Index, ApiError>,
     batch: &mut Batch,
+    parsed_body: Option<&ParsedBody>,
 ) -> Result<Index, ApiError> {
     let documents = std::mem::take(&mut batch.new_fields.documents);
-    if let (Ok(index), Some(request)) = (&index, batch.new_fields.take_row_request()) {
-        let stored_rows = match Box::pin(read_stored_rows(api, index, request)).await {
-            Ok(stored_rows) => stored_rows,
-            Err(error) => return Err(confirm_error(api, index, error.into()).await),
+    if let (Ok(index), Some(stored_rows)) = (&index, batch.new_fields.get_stored_rows())
+        && stored_rows.index_id != index.id
+    {
+        batch.new_fields.use_stored_rows(None);
+        return Err(Error::outdated_definition(&index.definition.name).into());
+    }
+    if let (Ok(index), Some(request)) = (&index, &batch.new_fields.take_row_request()) {
+        let read_rows = |index| async move {
+            match read_stored_rows(api, &index, request).await {
+                Ok(stored_rows) => Ok(stored_rows),
+                Err(error) => Err(confirm_error(api, &index, error.into()).await),
+            }
         };
+        let stored_rows = Box::pin(run_until_current(
+            api,
+            index.clone(),
+            parsed_body,
+            read_rows,
+        ))
+        .await?;
         batch.new_fields.use_stored_rows(Some(stored_rows));
         return Err(Error::outdated_definition(&index.definition.name).into());
     }
     let name = batch.get_index_name();
     match index {
-        Ok(index) => {
+        Ok(mut index) => {
             let needs_confirmation = match documents.is_empty() {
                 true => batch.has_invalid_items(),
                 false => lookup.may_be_cached(),
             };
             if needs_confirmation {
-                api.service.confirm_index(&index).await?;
+                let confirm_index = |index| async move {
+                    api.service.confirm_index(&index).await?;
+                    Ok(index)
+                };
+                index = Box::pin(run_until_current(api, index, parsed_body, confirm_index)).await?;
             }
             if documents.is_empty() {
                 return Ok(index);
@@ -324,7 +345,7 @@ pub async fn commit_batch(
     batch: &mut Batch,
     body_bytes: usize,
 ) -> BatchResult {
-    let index = prepare_index(request.api, lookup, index, batch).await?;
+    let index = prepare_index(request.api, lookup, index, batch, None).await?;
     send_batch(request, &index, batch, body_bytes, None).await
 }
 
@@ -357,7 +378,18 @@ async fn send_batch(
     }
     let results = match parsed_body {
         None => send_operations(request, index, shards).await?,
-        Some(body) => Box::pin(send_until_current(request, index.clone(), shards, body)).await?,
+        Some(_) => {
+            let shards = &shards;
+            let send_shards =
+                |index| async move { send_operations(request, &index, shards.clone()).await };
+            Box::pin(run_until_current(
+                request.api,
+                index.clone(),
+                parsed_body,
+                send_shards,
+            ))
+            .await?
+        }
     };
     let failures = results
         .iter()
@@ -370,21 +402,27 @@ async fn send_batch(
     Ok(results)
 }
 
-async fn send_until_current(
-    request: &Request<'_>,
+/// Repeats `attempt` with each later definition of `index` that is equivalent for `parsed_body`.
+async fn run_until_current<T, F>(
+    api: &Api,
     mut index: Index,
-    shards: Vec<ShardOperations>,
-    body: &ParsedBody,
-) -> BatchResult {
+    parsed_body: Option<&ParsedBody>,
+    attempt: impl Fn(Index) -> F,
+) -> Result<T, ApiError>
+where
+    F: Future<Output = Result<T, ApiError>>,
+{
     let mut lookup = IndexLookup::default();
     loop {
-        let result = send_operations(request, &index, shards.clone()).await;
-        if !is_outdated(&result) || !lookup.start_repetition() {
+        let result = attempt(index.clone()).await;
+        if let Some(body) = parsed_body
+            && is_outdated(&result)
+            && lookup.start_repetition()
+            && let Some(current) = body.find_equivalent_index(api, &index).await
+        {
+            index = current;
+        } else {
             return result;
-        }
-        match body.find_equivalent_index(request.api, &index).await {
-            Some(current) => index = current,
-            None => return result,
         }
     }
 }

@@ -1,16 +1,18 @@
 //! Evaluates a batch's items on copies of their rows, to learn which values an update writes. Only those may decide the
 //! type of a new field. Apply still decides each operation on the row that it finds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bumpalo::Bump;
 use bytes::Bytes;
 use freshdex_core::document::nest_dotted_keys;
 use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::mapping::NewField;
 use freshdex_core::operation::{Condition, SemanticsVersion};
 use freshdex_core::search::Document;
-use freshdex_core::{ErrorKind, Schema, Version};
+use freshdex_core::service::IndexId;
+use freshdex_core::{ErrorKind, Result, Schema, Version};
 use freshdex_flow::Credit;
 use freshdex_script::{Interpreter, RowMetadata};
 
@@ -21,6 +23,8 @@ const MAX_WORK_BYTES: usize = 128 << 20;
 
 /// Rows that were read after the request's arrival.
 pub struct StoredRows {
+    /// The index that they were read from. The name in the request can move to another.
+    pub index_id: IndexId,
     pub documents: BTreeMap<String, Option<Document>>,
     /// The `_version` of the remembered deletes of missing rows, if they were requested.
     pub deleted_versions: BTreeMap<String, u64>,
@@ -137,6 +141,34 @@ impl DryRun {
         self.evaluate_known_row(schema, item).unwrap_or(Evaluation {
             outcome: Outcome::Unknown,
             new_state: RowState::Unknown,
+        })
+    }
+
+    /// Maps the dotted keys that `written_json` has kept of a scripted `upsert`, and returns what `item` then writes. That
+    /// can differ, because the script's input has a dotted key nested once it is mapped.
+    pub fn map_dotted_input(
+        &mut self,
+        schema: &mut Schema,
+        item: ItemRequest<'_>,
+        written_json: &str,
+        new_fields: &mut Vec<NewField>,
+    ) -> Result<Option<String>> {
+        let body = JsonValue::parse_source(item.source)?;
+        let parts = UpdateParts::from_body(&body, item);
+        let Some(upsert) = parts.upsert.filter(|_| parts.is_upsert_scripted) else {
+            return Ok(None);
+        };
+        let mut document = JsonValue::parse_source(written_json)?;
+        let mut dotted_keys = BTreeSet::new();
+        collect_dotted_keys(upsert, &mut dotted_keys);
+        clear_other_values(&mut document, &dotted_keys);
+        schema.add_fields_of(&document, new_fields)?;
+        if new_fields.is_empty() {
+            return Ok(None);
+        }
+        Ok(match self.evaluate_item(schema, item).outcome {
+            Outcome::Applied { written_json, .. } => Some(written_json),
+            _ => None,
         })
     }
 
@@ -349,6 +381,34 @@ impl DryRun {
             ("delete", Some(_)) => Change::Delete,
             _ => Change::None,
         })
+    }
+}
+
+fn collect_dotted_keys<'v>(value: &'v JsonValue<'_>, keys: &mut BTreeSet<&'v str>) {
+    match value {
+        JsonValue::Object(members) => {
+            for (key, value) in members {
+                keys.extend(key.contains('.').then_some(&**key));
+                collect_dotted_keys(value, keys);
+            }
+        }
+        JsonValue::Array(elements) => elements
+            .iter()
+            .for_each(|element| collect_dotted_keys(element, keys)),
+        _ => {}
+    }
+}
+
+/// Sets each scalar to `null` that is not below one of `keys`.
+fn clear_other_values(value: &mut JsonValue<'_>, keys: &BTreeSet<&str>) {
+    match value {
+        JsonValue::Object(members) => (members.iter_mut())
+            .filter(|(key, _)| !keys.contains(&**key))
+            .for_each(|(_, value)| clear_other_values(value, keys)),
+        JsonValue::Array(elements) => {
+            (elements.iter_mut()).for_each(|element| clear_other_values(element, keys))
+        }
+        _ => *value = JsonValue::Null,
     }
 }
 

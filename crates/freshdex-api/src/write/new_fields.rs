@@ -45,7 +45,16 @@ pub struct RowRequest {
 }
 
 impl RowRequest {
-    fn add_script(&mut self, schema: &Schema, script: &Script) {
+    fn add_script(&mut self, schema: &Schema, item: ItemRequest<'_>, script: &Script) {
+        // The version depends on earlier deletes, and on whether an earlier patch is a `noop`.
+        if item.index > 0 && item.source.contains("_version") {
+            self.needs_deletes = true;
+            self.needs_whole_sources = true;
+        }
+        // No source has this member, so a script that names none runs on an empty object.
+        if self.member_names.is_empty() {
+            self.member_names.insert("_id".to_owned());
+        }
         match script.list_used_members(schema) {
             Some(names) if self.member_names.len() <= MAX_READ_MEMBER_COUNT => {
                 for name in names {
@@ -119,9 +128,11 @@ impl NewFields {
                 item.condition,
                 Condition::External(_) | Condition::ExternalOrEqual(_)
             );
+            // A condition still holds after an earlier patch that is a `noop`.
+            request.needs_whole_sources |= item.condition != Condition::None && item.index > 0;
             // Any script can decide what a later item of its row writes.
             if let Ok(Some(script)) = &result {
-                request.add_script(schema, script);
+                request.add_script(schema, item, script);
             }
         }
         if self.dry_run.is_none() && !matches!(result, Err(SourceError::Item(_))) {
@@ -146,9 +157,25 @@ impl NewFields {
         if !depends_on_row || self.request_row(schema, item) {
             result?;
         }
+        let mut dry_run = self.dry_run.take();
+        let form = self.map_item(schema, item, is_mapped, dry_run.as_deref_mut(), encode);
+        self.dry_run = dry_run;
+        form
+    }
+
+    /// Maps the values that `item` writes, unless it `is_mapped`, and records its effect in `dry_run`.
+    fn map_item(
+        &mut self,
+        schema: &Schema,
+        item: ItemRequest<'_>,
+        is_mapped: bool,
+        mut dry_run: Option<&mut DryRun>,
+        encode: ItemEncoder<'_>,
+    ) -> Result<UpdateForm, SourceError> {
+        let document_count = self.documents.len();
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
         let evaluation =
-            (self.dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
+            (dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
         let form = match evaluation
             .as_ref()
             .map(|evaluation| &evaluation.outcome)
@@ -174,6 +201,13 @@ impl NewFields {
             }) => self.extend_schema(
                 schema,
                 |schema, new_fields| {
+                    let final_json = match dry_run.as_mut().filter(|_| !has_row) {
+                        Some(dry_run) => {
+                            dry_run.map_dotted_input(schema, item, written_json, new_fields)?
+                        }
+                        None => None,
+                    };
+                    let written_json = final_json.as_ref().unwrap_or(written_json);
                     schema.add_fields_of(&JsonValue::parse_source(written_json)?, new_fields)?;
                     match new_fields.is_empty() {
                         true => Ok(()),
@@ -191,7 +225,12 @@ impl NewFields {
                 },
             )?,
         };
-        if let Some((dry_run, evaluation)) = self.dry_run.as_mut().zip(evaluation) {
+        if let Some((dry_run, mut evaluation)) = dry_run.zip(evaluation) {
+            // The item's own objects change the stored form of its dotted keys.
+            if self.documents.len() > document_count {
+                evaluation =
+                    dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
+            }
             dry_run.record_item(item, evaluation);
         }
         Ok(form)
@@ -217,12 +256,8 @@ impl NewFields {
         request
             .scripted_keys
             .extend(parts.script.map(|_| item.key.to_owned()));
-        request.needs_deletes |=
-            parts.script.is_some() && item.index > 0 && item.source.contains("_version");
-        // A condition still holds after an earlier patch that is a `noop`.
-        request.needs_whole_sources |= item.condition != Condition::None && item.index > 0;
         if let Some(Ok(inline)) = parts.script.map(InlineScript::parse_value) {
-            request.add_script(schema, &inline.script);
+            request.add_script(schema, item, &inline.script);
         }
         true
     }

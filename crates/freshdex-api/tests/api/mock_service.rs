@@ -27,7 +27,7 @@ type CallHook = Box<dyn FnMut(&mut State) + Send>;
 
 #[derive(Default)]
 pub struct State {
-    /// Runs before each lookup of a name, read by key, write, deletion of an index and change of the catalog.
+    /// Runs before each lookup of a name, listing of indexes, read by key, write, deletion of an index and change of the catalog.
     pub call_hook: Option<CallHook>,
     pub templates: Arc<Templates>,
     pub pinned_index: Option<Arc<dyn PinnedIndex>>,
@@ -259,6 +259,7 @@ impl Service for MockService {
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {
+        self.run_call_hook();
         Ok(self.state.lock().indexes.values().cloned().collect())
     }
 

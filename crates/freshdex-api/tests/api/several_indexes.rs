@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use freshdex_core::catalog::{Alias, IndexTemplate, TemplateKind};
 use freshdex_core::mapping::parse_index_definition;
@@ -258,6 +259,96 @@ async fn is_parsed_again(source: &str) -> bool {
 async fn large_bulk_with_a_malformed_line_is_not_parsed_again_after_an_unrelated_field() {
     assert!(!is_parsed_again("{}").await);
     assert!(!is_parsed_again("{").await);
+}
+
+/// A second parse would refuse the bulk, because it checks the admission again.
+#[tokio::test]
+async fn large_bulk_keeps_its_parse_if_an_unrelated_field_precedes_the_confirmation() {
+    let server = start_server().await;
+    let mut call_count = 0;
+    {
+        let mut state = server.lock_state();
+        state.outdated_index = Some(state.indexes["shop-1"].clone());
+        add_field(&mut state, "other");
+        state.call_hook = Some(Box::new(move |state| {
+            call_count += 1;
+            // The first call is the lookup of the first parse.
+            state.overloaded_index_name = (call_count > 1).then_some("shop-1");
+        }));
+    }
+    let bulk = format_update("shop-1", "a", r#"{"doc":{"price":"low"}}"#)
+        + &format_update("shop-1", "b", r#"{"doc":{"price":1}}"#)
+        + &" ".repeat(1 << 20);
+    let answer = server
+        .send_request("POST /_bulk", bulk)
+        .await
+        .expect_json(200);
+    assert_eq!(
+        [0, 1].map(|index| answer["items"][index]["update"]["status"].clone()),
+        [400, 200]
+    );
+}
+
+#[tokio::test]
+async fn lookup_count_of_a_bulk_is_independent_of_its_name_count() {
+    let server = start_server().await;
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let mut bulk = String::new();
+    {
+        let mut state = server.lock_state();
+        let definition = Arc::make_mut(&mut state.indexes.get_mut("shop-1").unwrap().definition);
+        for number in 0..40 {
+            let alias = format!("tenant-{number}");
+            for name in [&alias, &format!("absent-{number}")] {
+                bulk += &format_update(name, name, r#"{"doc":{"price":1}}"#);
+            }
+            definition.aliases.insert(alias, Alias::default());
+        }
+        let call_count = call_count.clone();
+        let mut has_added_field = false;
+        state.call_hook = Some(Box::new(move |state| {
+            call_count.fetch_add(1, Ordering::Relaxed);
+            if !state.write_attempts.is_empty() && !std::mem::replace(&mut has_added_field, true) {
+                add_field(state, "other");
+            }
+        }));
+    }
+    server
+        .send_request("POST /_bulk", bulk + &" ".repeat(1 << 20))
+        .await
+        .expect_json(200);
+    assert_eq!(server.lock_state().batches[0].len(), 40);
+    assert!(call_count.load(Ordering::Relaxed) < 10, "{call_count:?}");
+}
+
+#[tokio::test]
+async fn update_reads_its_row_again_if_its_name_moves_to_another_index() {
+    let server = start_server().await;
+    let body = r#"{"doc":{"price":1},"upsert":{"color":"red"}}"#;
+    let changes: [fn(&mut State); 2] = [
+        |state| move_alias(state, "shop-2"),
+        |state| create_index(state, "shop-1", 7),
+    ];
+    for (name, change) in [ALIAS, "shop-1"].into_iter().zip(changes) {
+        for (request_line, body) in [
+            (format!("POST /{name}/_update/a"), body.to_owned()),
+            ("POST /_bulk".to_owned(), format_update(name, "a", body)),
+        ] {
+            reset_catalog(&mut server.lock_state());
+            let mut is_changed = false;
+            server.lock_state().call_hook = Some(Box::new(move |state| {
+                if !state.get_keys.is_empty() && !std::mem::replace(&mut is_changed, true) {
+                    change(state);
+                }
+            }));
+            server
+                .send_request(&request_line, body)
+                .await
+                .expect_json(200);
+            let reads = std::mem::take(&mut server.lock_state().get_keys);
+            assert_eq!(reads.len(), 2, "{request_line} for {name}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -36,7 +36,45 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             &format!(r#""version":{version},"version_type":"external","_id""#),
         )
     };
+    let noop_patch = update("old", json!({"doc": {"stock": 10}}));
+    let copy_price = "ctx._source.price = ctx._source.offer?.price ?: 0";
     let cases = [
+        (
+            script("ctx.op = 'delete'") + &patch_or_insert("old"),
+            json!([[200, 201], "float"]),
+        ),
+        (
+            noop_patch.clone() + &script("if (ctx._version == 1) $.price = 9.99; else $.price = 0"),
+            json!([[200, 200], "float"]),
+        ),
+        (
+            noop_patch.clone()
+                + &script("if (ctx._version == 1) ctx.op = 'delete'")
+                + &patch_or_insert("old"),
+            json!([[200, 200, 201], "float"]),
+        ),
+        (
+            noop_patch
+                + &delete.replace("}}", r#","if_seq_no":1,"if_primary_term":1}}"#)
+                + &patch_or_insert("old"),
+            json!([[200, 200, 201], "float"]),
+        ),
+        (
+            update(
+                "new",
+                json!({"script": copy_price, "scripted_upsert": true, "upsert": {"offer.price": 9.99}}),
+            ),
+            json!([[201], "float"]),
+        ),
+        (
+            "{\"index\":{\"_id\":\"old\"}}\n{\"offer.price\":9.99}\n".to_owned()
+                + &script(copy_price),
+            json!([[200, 200], "float"]),
+        ),
+        (
+            update("old", json!({"doc": {"offer.price": 9.99}})) + &script(copy_price),
+            json!([[200, 200], "float"]),
+        ),
         (versioned_update("old", 1), json!([[409], null])),
         (versioned_update("deleted", 9), json!([[409], null])),
         (versioned_update("deleted", 10), json!([[201], "float"])),
@@ -162,6 +200,7 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             json!([[200, 200], null]),
         ),
     ];
+    let mut mismatches = Vec::new();
     for (index, (body, expected)) in cases.into_iter().enumerate() {
         let name = format!("shop-{index}");
         let mappings = json!({"properties": {"size.width": {"type": "long"}}});
@@ -183,12 +222,12 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
             .flat_map(|item| item.as_object().unwrap().values())
             .map(|item| item["status"].clone())
             .collect();
-        assert_eq!(
-            json!([statuses, get_field_type(client, &name, "price").await?]),
-            expected,
-            "{body}{response}"
-        );
+        let actual = json!([statuses, get_field_type(client, &name, "price").await?]);
+        if actual != expected {
+            mismatches.push(format!("{body}{response}\n{actual}, expected {expected}"));
+        }
     }
+    assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
     Ok(())
 }
 
@@ -426,6 +465,24 @@ async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
         ("$[$.tags[0]] = 7", "red"),
         ("$.h = $.stock > 1 ? 7 : null", "h"),
         ("$.i = []; $.i.addAll($.raw.sizes)", "i"),
+        ("$[$.stock > 1 ? 'j' : 'stock'] = 7", "j"),
+        ("$.k1 = 7", "k1"),
+        ("$.put('k' + $.stock, 7)", "k2"),
+        (
+            "def key = 'l'; if ($.stock < 2) key = 'stock'; $[key] = 7",
+            "l",
+        ),
+        ("$.putAll($.stock > 1 ? ['m': 7] : ['stock': 7])", "m"),
+        (
+            "def offer = ['n': 7]; if ($.stock < 2) offer = [:]; $.offers = offer",
+            "offers.n",
+        ),
+        (
+            "if ($.stock > 1) $.offers = ['o': 7]; else $.offers = ['price': 7]",
+            "offers.o",
+        ),
+        ("$.offers = [[:], [:], ['p': 7]][$.stock]", "offers.p"),
+        ("if ($.put('q', 7) != null) ctx.op = 'noop'", "q"),
     ] {
         client.post_json("/shop/_doc/1", &source).await?;
         let body = json!({"script": script.replace('$', "ctx._source")});
@@ -549,31 +606,6 @@ async fn scripts_and_searches_keep_the_dotted_keys_that_precede_their_mapping() 
         assert_eq!(hit["highlight"], json!({"offers.note": ["<em>sale</em>"]}));
     }
     Ok(())
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the bulk cannot add the field")]
-async fn known_issue_script_in_a_bulk_cannot_add_a_field_whose_name_a_branch_decides() {
-    let (_directory, options) = create_options(1, &[]).unwrap();
-    let cluster = Cluster::start(options).await.unwrap();
-    let client = &cluster.get_clients()[0];
-    client.send_request(Method::PUT, "/shop", "").await.unwrap();
-    let lines = [
-        json!({"index": {"_id": 1}}),
-        json!({"stock": 2}),
-        json!({"update": {"_id": 1}}),
-        json!({"script": "ctx._source[ctx._source.stock > 1 ? 'added' : 'stock'] = 7"}),
-    ];
-    let mut errors = Vec::new();
-    for [action, source] in lines.as_chunks().0 {
-        let response = client.post_json("/shop/_bulk", format!("{action}\n{source}\n"));
-        errors.push(response.await.unwrap()["errors"].take());
-    }
-    assert_eq!(errors[0], false);
-    assert_eq!(
-        errors[1], false,
-        "known issue: the bulk cannot add the field"
-    );
 }
 
 #[tokio::test]
