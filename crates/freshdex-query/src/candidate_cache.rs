@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use freshdex_core::ShardId;
 use freshdex_core::Version;
-use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::service::IndexId;
 
 use crate::ShardResult;
@@ -21,7 +20,6 @@ pub struct CandidateKey {
     pub shard_id: ShardId,
     /// A repair can reuse the versions of lost writes, but only in a later epoch.
     pub epoch: u64,
-    pub schema_version: SchemaVersion,
     /// See [`Self::hash_request`].
     pub request_hash: u128,
 }
@@ -103,7 +101,6 @@ mod tests {
             index_id: 1,
             shard_id: 0,
             epoch: 1,
-            schema_version: 0,
             request_hash,
         };
         let mut cache = CandidateCache::new(2 * ENTRY_BYTES);

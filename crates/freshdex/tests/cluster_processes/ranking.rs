@@ -24,13 +24,21 @@ struct Shop {
 
 impl Shop {
     async fn create_index() -> Result<Self> {
-        Self::create_on_nodes(1).await
+        Self::create_on_nodes(1, false).await
     }
 
-    async fn create_on_nodes(node_count: usize) -> Result<Self> {
+    /// If merges run, a quantizer is trained after the first periodic flush, which can happen at any point of a test.
+    async fn create_with_paused_merges(node_count: usize) -> Result<Self> {
+        Self::create_on_nodes(node_count, true).await
+    }
+
+    async fn create_on_nodes(node_count: usize, pauses_merges: bool) -> Result<Self> {
         let (directory, options) = create_options(node_count, &[])?;
         let cluster = Cluster::start(options).await?;
         let client = cluster.get_clients()[0].clone();
+        if pauses_merges {
+            client.post_json("/_freshdex/merges/pause", "").await?;
+        }
         let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": {
             "title": {"type": "text"},
             "sales": {"type": "integer"},
@@ -121,10 +129,14 @@ impl Shop {
         self.merge_and_wait_for_training().await
     }
 
+    /// Needs [`Self::create_with_paused_merges`], and resumes them.
     async fn merge_and_wait_for_training(&self) -> Result<bool> {
         let list_neighbors = || self.list_neighbors("/shop/_search", json!({"_source": false}));
         let untrained = list_neighbors().await?;
         self.client.post_json("/shop/_forcemerge", "").await?;
+        self.client
+            .post_json("/_freshdex/merges/resume", "")
+            .await?;
         let start_time = Instant::now();
         while start_time.elapsed() < TIMEOUT {
             if list_neighbors().await? != untrained {
@@ -315,7 +327,7 @@ async fn score_cursor_of_long_texts_is_the_same_after_a_flush_and_a_purge() -> R
 
 #[tokio::test]
 async fn point_in_time_keeps_its_neighbors_during_writes_and_merges() -> Result<()> {
-    let shop = Shop::create_index().await?;
+    let shop = Shop::create_with_paused_merges(1).await?;
     assert!(shop.train_quantizer().await?);
     let response = shop
         .client
@@ -339,9 +351,13 @@ async fn point_in_time_keeps_its_neighbors_during_writes_and_merges() -> Result<
 
 #[tokio::test]
 async fn knn_pages_agree_across_a_merge_and_through_any_node() -> Result<()> {
-    let mut shop = Shop::create_on_nodes(3).await?;
+    let mut shop = Shop::create_with_paused_merges(3).await?;
     shop.cluster.wait_until_green(TIMEOUT).await?;
     let expected = list_page_and_merge(&shop).await?;
+    let mapping = json!({"properties": {"color": {"type": "keyword"}}});
+    shop.client
+        .send_request(Method::PUT, "/shop/_mapping", mapping)
+        .await?;
     for client in shop.cluster.get_clients() {
         shop.client = client.clone();
         assert!(list_second_pages(&shop).await? == expected);
@@ -374,7 +390,7 @@ async fn list_page_and_merge(shop: &Shop) -> Result<Vec<Value>> {
 #[tokio::test]
 #[should_panic(expected = "known issue: a merge changes the neighbors")]
 async fn known_issue_knn_pages_differ_across_a_merge_and_a_restart() {
-    let mut shop = Shop::create_index().await.unwrap();
+    let mut shop = Shop::create_with_paused_merges(1).await.unwrap();
     let expected = list_page_and_merge(&shop).await.unwrap();
     shop.cluster
         .kill_nodes(&[0], CacheFault::Intact)

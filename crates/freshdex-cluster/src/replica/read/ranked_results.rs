@@ -23,7 +23,7 @@ pub(super) fn hash_clause(read: &ShardRead) -> Option<u128> {
 }
 
 impl PinnedRead {
-    fn create_candidate_key(&self, shard_id: ShardId, snapshot: &Snapshot) -> Option<CandidateKey> {
+    fn create_candidate_key(&self, shard_id: ShardId) -> Option<CandidateKey> {
         let request_hash = self.clause_hash?;
         let index_id = self.index_id;
         let state = self.host.endpoint.state.load();
@@ -32,7 +32,6 @@ impl PinnedRead {
             index_id,
             epoch: state.find_placement(ShardKey { index_id, shard_id })?.epoch,
             shard_id,
-            schema_version: snapshot.get_schema().get_version(),
         })
     }
 
@@ -41,7 +40,7 @@ impl PinnedRead {
         shard_id: ShardId,
         snapshot: &Snapshot,
     ) -> Option<ShardResult> {
-        let key = self.create_candidate_key(shard_id, snapshot)?;
+        let key = self.create_candidate_key(shard_id)?;
         let cache = self.host.candidate_cache.lock();
         cache.find_result(key, snapshot.get_version())
     }
@@ -57,7 +56,7 @@ impl PinnedRead {
             .is_some_and(|limit| size_bytes > limit);
         for (result, snapshot) in results.iter().zip(&self.snapshots) {
             let (index_id, shard_id) = (self.index_id, result.get_shard_id());
-            if let Some(key) = self.create_candidate_key(shard_id, snapshot) {
+            if let Some(key) = self.create_candidate_key(shard_id) {
                 let mut cache = self.host.candidate_cache.lock();
                 cache.insert_result(key, snapshot.get_version(), result.clone());
             }
