@@ -23,3 +23,7 @@ thread switch.
 From cluster version 3 on, the nodes together send at most an eighth of that limit unreserved, and each reply is charged on arrival. A node with more answers
 with the size and retains its snapshots. The gateway reserves that size and asks again, so such a node searches twice. The test is
 `gateway_receives_no_more_buckets_than_its_budget`.
+
+**Third fix.** The pages tester found that such a search then got 429 on an idle cluster: its local shards and its remote results had separate
+quotas, each below the limit. A large reply is now reserved after the local search, and the merge answers 400 for the sum. The second search of
+another node thus starts later. The test is `local_and_remote_buckets_of_a_search_share_one_memory_limit`.

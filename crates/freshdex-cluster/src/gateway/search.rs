@@ -55,6 +55,10 @@ struct RankedShards {
     reservations: Vec<MemoryQuota>,
 }
 
+/// Held while a phase searches the gateway's own shards. Large replies are reserved afterward, because the two quotas
+/// together could exhaust the pool, and the search would then ask for a retry that fails in the same way.
+type LocalSearchLock = tokio::sync::Mutex<()>;
+
 /// The memory for the results that other nodes send in one phase.
 struct ReplyQuota {
     quota: MemoryQuota,
@@ -159,8 +163,14 @@ impl Gateway {
                 retains_snapshots: divided_request.is_some(),
                 ..RankOptions::new(window_size, window_size)
             };
-            self.rank_shards(plan, request, |_| true, create_options)
-                .await?
+            self.rank_shards(
+                plan,
+                request,
+                &LocalSearchLock::default(),
+                |_| true,
+                create_options,
+            )
+            .await?
         } else {
             self.rank_shares(plan, request).await?
         };
@@ -171,8 +181,14 @@ impl Gateway {
             let create_options =
                 |_: &_| RankOptions::new(window_size, choose_prefetch_count(request, 1.0));
             ranked.replace_shards(
-                self.rank_shards(plan, request, is_incomplete, create_options)
-                    .await?,
+                self.rank_shards(
+                    plan,
+                    request,
+                    &LocalSearchLock::default(),
+                    is_incomplete,
+                    create_options,
+                )
+                .await?,
             );
         }
 
@@ -289,7 +305,13 @@ impl Gateway {
     ) -> Result<MergedResult> {
         let options = RankOptions::for_row_selection(request.limit, is_slow);
         let ranked = self
-            .rank_shards(plan, request, |_| true, |_| options.clone())
+            .rank_shards(
+                plan,
+                request,
+                &LocalSearchLock::default(),
+                |_| true,
+                |_| options.clone(),
+            )
             .await?;
         Ok(self.merge_shards(request, ranked).await?.0)
     }
@@ -311,6 +333,7 @@ impl Gateway {
             .find(|assignment| self.is_local(assignment));
         let is_local =
             |shard_id| local_assignment.is_some_and(|local| local.shard_ids.contains(&shard_id));
+        let local_search_lock = &LocalSearchLock::default();
         let rank_remote_shards = |known_results: Option<Arc<Vec<ShardResult>>>| {
             let known_count = known_results.as_ref().map_or(0, |results| results.len());
             let choose_options = move |assignment: &Assignment| {
@@ -325,12 +348,17 @@ impl Gateway {
             self.rank_shards(
                 plan,
                 request,
+                local_search_lock,
                 move |shard_id| !is_local(shard_id),
                 choose_options,
             )
         };
         let mut local_ranking =
-            pin!(self.rank_shards(plan, request, is_local, |_| RankOptions::new(hit_limit, 0)));
+            pin!(
+                self.rank_shards(plan, request, local_search_lock, is_local, |_| {
+                    RankOptions::new(hit_limit, 0)
+                })
+            );
         // Counts and aggregations take long enough that running them first would delay the search noticeably.
         let goes_first = request.count_limit == 0
             && request.aggregations.is_empty()
@@ -356,6 +384,7 @@ impl Gateway {
         &self,
         plan: &ReadPlan,
         request: &Arc<SearchRequest>,
+        local_search_lock: &LocalSearchLock,
         is_selected: impl Fn(ShardId) -> bool,
         choose_options: impl Fn(&Assignment) -> RankOptions,
     ) -> Result<RankedShards> {
@@ -374,7 +403,7 @@ impl Gateway {
                 request: request.clone(),
                 options: choose_options(assignment),
             };
-            Some(self.rank_within_quota(plan, assignment, read, &quota))
+            Some(self.rank_within_quota(plan, assignment, read, &quota, local_search_lock))
         });
         let mut ranked = RankedShards::default();
         for reply in try_join_all(calls).await? {
@@ -399,10 +428,13 @@ impl Gateway {
         assignment: &Assignment,
         read: ShardRead,
         quota: &Mutex<ReplyQuota>,
+        local_search_lock: &LocalSearchLock,
     ) -> Result<ReadReply> {
-        if self.is_local(assignment)
-            || self.endpoint.state.load().get_cluster_version() < ClusterVersion::V3
-        {
+        if self.is_local(assignment) {
+            let _guard = local_search_lock.lock().await;
+            return self.read_from_node(plan, assignment, read).await;
+        }
+        if self.endpoint.state.load().get_cluster_version() < ClusterVersion::V3 {
             return self.read_from_node(plan, assignment, read).await;
         }
         let share_count = UNRESERVED_REPLY_DIVISOR * plan.assignments.len() as u64;
@@ -415,6 +447,7 @@ impl Gateway {
             )
             .await?;
         if let ReadReply::ResultsTooLarge { size_bytes } = reply {
+            drop(local_search_lock.lock().await);
             quota.lock().charge_bytes(size_bytes)?;
             return self.read_from_node(plan, assignment, read).await;
         }

@@ -370,6 +370,21 @@ async fn gateway_receives_no_more_buckets_than_its_budget() -> Result<()> {
 }
 
 #[tokio::test]
+async fn local_and_remote_buckets_of_a_search_share_one_memory_limit() -> Result<()> {
+    let values: Vec<_> = (0..30_000)
+        .map(|index| json!(format!("{index:0200}")))
+        .collect();
+    let (_directory, _cluster, client) = start_cluster(2, 2, "keyword", &values).await?;
+    // The buckets of each node fit, and their sum does not. A 429 would ask for a retry.
+    check_refusal(
+        &client,
+        create_terms_search(20),
+        "exceeds the node's memory limit",
+    )
+    .await
+}
+
+#[tokio::test]
 async fn searches_of_one_multi_search_do_not_refuse_each_other() -> Result<()> {
     let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[json!(1)]).await?;
     // Each search reserves two thirds of the budget for responses.
