@@ -18,3 +18,8 @@ first id loses its scroll if it sends a request during an absence.
 the call has a random id by which the scroll recognizes duplicates, and it is repeated for 5 s. With pauses of 2.5 and 3.5 s, 3 of 3 requests
 got 404 before, and all got their page afterward. The tests are `first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates` and
 `duplicate_of_a_forwarded_request_does_not_move_the_scroll`.
+
+**Third fix.** The pages tester repeated a forwarded request at the paused node itself, which then ran the abandoned call too: 10 of 15 rows.
+A forwarded call cannot be cancelled. From cluster version 3 on, the forwarding node therefore sends it only after the holder has answered a ping, and
+only if the client is still connected. That costs one round trip. A pause that begins within it is a lost response (ANSWER-18). The test is
+`first_scroll_id_is_forwarded_only_after_its_node_has_answered`.

@@ -46,6 +46,8 @@ pub enum Call {
     },
     /// An idempotent form of [`Self::ReadScroll`] for the first id. It needs cluster version 3.
     ReadNextPage(PageRequest, FirstIdRequest),
+    /// Has no effect. It needs cluster version 3.
+    Ping,
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -58,9 +60,10 @@ pub async fn call_process(
         return serve_call(api, call).await;
     }
     let timeout = match call {
-        Call::ReadScroll(_) | Call::ReadNextPage(..) | Call::SearchPointInTime { .. } => {
-            HOLDER_RETURN_TIMEOUT
-        }
+        Call::ReadScroll(_)
+        | Call::ReadNextPage(..)
+        | Call::Ping
+        | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
         _ => Duration::ZERO,
     };
     let deadline = Instant::now() + timeout;
@@ -174,6 +177,7 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
         } => {
             return search_point_in_time(api, id, keep_alive, &url_query, body).await;
         }
+        Call::Ping => Value::Null,
         Call::CloseScrolls(id) => format_ids(contexts.scrolls.remove_contexts(id)),
         Call::ClosePointsInTime(id) => format_ids(contexts.points_in_time.remove_contexts(id)),
         Call::ListPointsInTime => list_points_in_time(api),

@@ -145,7 +145,14 @@ async fn read_next_page(
     // An absent process may still receive an earlier request of the client, which then moves the scroll before this one.
     let mut was_holder_absent = !service.list_process_ids().contains(&process_id);
     loop {
-        match call_process(request.api, process_id, call.clone()).await {
+        let attempt = async {
+            // A forwarded call cannot be cancelled, so a paused process would run it after the client's timeout.
+            if is_idempotent {
+                call_process(request.api, process_id, Call::Ping).await?;
+            }
+            call_process(request.api, process_id, call.clone()).await
+        };
+        match attempt.await {
             Err(error)
                 if error.status == StatusCode::SERVICE_UNAVAILABLE
                     && is_idempotent

@@ -183,11 +183,25 @@ fn encode_page_reply(page_number: u64) -> Result<bytes::Bytes> {
         .into())
 }
 
+fn encode_ping_reply() -> Result<bytes::Bytes> {
+    Ok(postcard::to_stdvec(&(200u16, "null")).unwrap().into())
+}
+
+#[tokio::test]
+async fn first_scroll_id_is_forwarded_only_after_its_node_has_answered() {
+    let server = TestServer::start().await;
+    server.lock_state().knows_other_process = true;
+    server.lock_state().call_replies = [encode_ping_reply(), encode_page_reply(1)].into();
+    let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+    assert_eq!(response.expect_json(200)["_scroll_id"], "1:7:2");
+}
+
 #[tokio::test]
 async fn first_scroll_id_skips_no_page_after_an_absence_of_its_node() {
     let server = TestServer::start().await;
     for (page_number, expected_status) in [(1, 200), (2, 404)] {
-        server.lock_state().call_replies = [encode_page_reply(page_number)].into();
+        server.lock_state().call_replies =
+            [encode_ping_reply(), encode_page_reply(page_number)].into();
         let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
         response.expect_json(expected_status);
     }
@@ -205,6 +219,11 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
         let error = freshdex_core::Error::unavailable("the node does not answer");
         server.lock_state().cluster_version = Some(cluster_version);
         server.lock_state().call_replies = [Err(error), encode_page_reply(page_number)].into();
+        if cluster_version >= ClusterVersion::V3 {
+            let replies = &mut server.lock_state().call_replies;
+            replies.insert(1, encode_ping_reply());
+            replies.push_front(encode_ping_reply());
+        }
         let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
         response.expect_json(expected_status);
     }
