@@ -174,13 +174,32 @@ fn template_stores_the_field_types_that_cannot_be_searched() {
     let template =
         IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body.as_bytes()).unwrap();
     let templates = Templates::default().put_template(template, false).unwrap();
-    let expected =
-        json!({"address": {"type": "object", "enabled": false}, "message": {"type": "text"}});
+    let expected = json!({"address": {"type": "object", "enabled": false, "properties": {"_stored_only": {}}}, "message": {"type": "text"}});
     assert_eq!(
         get_properties(&templates.parse_index_definition("log-1", b"").unwrap()),
         expected
     );
     assert!(templates.list_matching("shop").is_empty());
+}
+
+#[test]
+fn template_cannot_copy_from_a_stored_only_field() {
+    let seller = json!({"seller": {"type": "text", "copy_to": ["all"]}});
+    for (mapping, is_valid) in [
+        (json!({"type": "ip", "copy_to": "all"}), false),
+        (json!({"type": "nested", "properties": seller}), false),
+        (
+            json!({"type": "nested", "properties": {"copy_to": {"type": "text"}}}),
+            true,
+        ),
+        (json!({"properties": seller}), true),
+    ] {
+        let properties = json!({"all": {"type": "text"}, "field": mapping});
+        let body = json!({"index_patterns": "*", "mappings": {"properties": properties}});
+        let result =
+            IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body.to_string().as_bytes());
+        assert_eq!(result.is_ok(), is_valid, "{body}");
+    }
 }
 
 fn detect_mapping(mappings: Value, value: Value) -> Value {

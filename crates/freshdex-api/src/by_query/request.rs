@@ -77,6 +77,7 @@ impl ChangeByQuery {
         let search_body = JsonValue::Object(search_members).to_string();
         let schema = &change.index.definition.schema;
         let mut search = parse_search(schema, search_body.as_bytes(), &Parameters::default())
+            .and_then(|search| search.check_field_patterns(&change.index.definition))
             .map_err(|error| ApiError::with_type("parsing_exception", error))?;
         // The parsed sort is also empty for `_score`.
         let sort = body

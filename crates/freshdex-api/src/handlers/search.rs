@@ -68,7 +68,9 @@ pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiE
         request.api,
         &index,
         request.body.clone(),
-        |definition, body| parse_count_body(&definition.schema, body),
+        |definition, body| {
+            parse_count_body(&definition.schema, body)?.check_field_patterns(definition)
+        },
     )
     .await?;
     *request.class = search.class;
@@ -260,7 +262,9 @@ pub async fn parse_search_request(
 ) -> Result<Search, ApiError> {
     let parameters = parameters.clone();
     let parse = move |definition: &IndexDefinition, body: &[u8]| {
-        parse_search(&definition.schema, body, &parameters)?.select_fields(definition)
+        parse_search(&definition.schema, body, &parameters)?
+            .check_field_patterns(definition)?
+            .select_fields(definition)
     };
     parse_body(api, index, body.clone(), parse).await
 }

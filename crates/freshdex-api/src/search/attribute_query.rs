@@ -225,15 +225,7 @@ impl QueryParser<'_> {
                     clauses.push(Query::Exists { field_id });
                 }
             }
-            // With only stored values, a `must_not` would match every row.
-            for (path, object) in &self.schema.objects {
-                if clauses.is_empty()
-                    && !object.is_enabled
-                    && (matches_wildcard(name, path) || matches_wildcard(&child_pattern, path))
-                {
-                    self.find_searchable_field(path)?;
-                }
-            }
+            self.field_patterns.extend([name.to_owned(), child_pattern]);
             self.count_clauses(clauses.len())?;
         }
         options.finish_query(match clauses[..] {

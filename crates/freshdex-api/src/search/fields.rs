@@ -143,6 +143,11 @@ impl FieldOptions {
                 "[stored_fields] cannot be [_none_] if [_source] is requested",
             ));
         }
+        let patterns: Vec<_> = (self.doc_value_patterns.iter())
+            .map(|(pattern, _)| pattern.as_str())
+            .filter(|&pattern| pattern != "*" && definition.schema.find_field(pattern).is_none())
+            .collect();
+        definition.check_field_patterns(&patterns)?;
         let mut fields = self.match_fields(definition)?;
         for field_id in self.highlighter.iter().flat_map(Highlighter::list_fields) {
             fields.entry(field_id).or_default();

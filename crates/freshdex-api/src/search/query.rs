@@ -22,6 +22,8 @@ pub(super) struct QueryParser<'a> {
     clause_count: usize,
     expansion_count: usize,
     pub multi_match_bytes: usize,
+    /// The names and patterns that would silently skip a stored-only field.
+    pub field_patterns: Vec<String>,
 }
 
 /// The keys of a query's object. Each must be taken, or [`Self::finish_query`] refuses it.
@@ -235,7 +237,7 @@ pub(super) fn find_field<'a>(schema: &'a Schema, name: &str) -> Result<(FieldId,
 }
 
 /// Returns whether `name` is a disabled object, or is below one.
-pub(super) fn is_stored_only(schema: &Schema, name: &str) -> bool {
+fn is_stored_only(schema: &Schema, name: &str) -> bool {
     let parents = name.match_indices('.').map(|(length, _)| &name[..length]);
     (parents
         .chain([name])
@@ -315,6 +317,7 @@ impl<'a> QueryParser<'a> {
             clause_count: 0,
             expansion_count: 0,
             multi_match_bytes: 0,
+            field_patterns: Vec::new(),
         }
     }
 

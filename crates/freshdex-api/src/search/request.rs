@@ -16,7 +16,9 @@ use super::fields::FieldOptions;
 use super::function_score::apply_min_score;
 use super::highlight::Highlighter;
 use super::query::{QueryParser, expect_pattern};
-use super::sort::{parse_collapse, parse_search_after, parse_sort, parse_sort_parameter};
+use super::sort::{
+    list_unmapped_names, parse_collapse, parse_search_after, parse_sort, parse_sort_parameter,
+};
 use crate::limits::{MAX_PATTERN_COUNT, MAX_SORT_KEY_COUNT, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
@@ -33,6 +35,8 @@ pub struct Search {
     pub has_point_in_time: bool,
     /// `sort: _doc`
     pub is_unordered: bool,
+    /// For [`IndexDefinition::check_field_patterns`].
+    field_patterns: Vec<String>,
     field_options: FieldOptions,
 }
 
@@ -60,7 +64,12 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             }
             "min_score" => min_score = value.expect_float(key)? as f32,
             "collapse" => search.request.collapse_field = Some(parse_collapse(schema, value)?),
-            "sort" => search.request.sort = parse_sort(schema, value)?,
+            "sort" => {
+                search.request.sort = parse_sort(schema, value)?;
+                queries
+                    .field_patterns
+                    .extend(list_unmapped_names(schema, value));
+            }
             "aggs" | "aggregations" if search.request.aggregations.is_empty() => {
                 search.request.aggregations = parse_aggregations(&mut queries, value)?;
             }
@@ -76,6 +85,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         }
     }
     search.class = queries.class;
+    search.field_patterns = queries.field_patterns;
     if let Some(options) = body
         .find_member("highlight")
         .filter(|value| **value != JsonValue::Null)
@@ -213,6 +223,7 @@ impl Search {
             timeout: None,
             has_point_in_time: false,
             is_unordered: false,
+            field_patterns: Vec::new(),
             field_options: FieldOptions::default(),
         }
     }
@@ -226,6 +237,7 @@ impl Search {
         let mut parser = QueryParser::new(schema, clock);
         self.request.query = parser.parse_query(query)?;
         self.class = parser.class;
+        self.field_patterns = parser.field_patterns;
         Ok(())
     }
 
@@ -237,6 +249,12 @@ impl Search {
     ) -> Result<()> {
         self.field_options.mentions_source = true;
         apply_source_option(&mut self.request.source_filter, key, value, is_from_url)
+    }
+
+    /// Fails if the search would silently skip the values of a template's stored-only field.
+    pub fn check_field_patterns(self, definition: &IndexDefinition) -> Result<Self> {
+        definition.check_field_patterns(&self.field_patterns)?;
+        Ok(self)
     }
 
     /// Resolves `stored_fields` and `docvalue_fields`.

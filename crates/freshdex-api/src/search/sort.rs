@@ -15,7 +15,7 @@ use freshdex_core::{Error, FieldId, Result, Schema};
 
 use super::date_math::RequestClock;
 use super::operand::OperandParser;
-use super::query::{Options, find_field_or_placeholder, is_stored_only};
+use super::query::{Options, find_field_or_placeholder};
 use crate::limits::{MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
 
@@ -74,6 +74,18 @@ pub(super) fn parse_sort(schema: &Schema, sort: &JsonValue<'_>) -> Result<Vec<So
     Ok(keys)
 }
 
+/// Returns the names in the `sort` of a request body that rely on their `unmapped_type`.
+pub(super) fn list_unmapped_names(schema: &Schema, sort: &JsonValue<'_>) -> Vec<String> {
+    (sort.list_elements().iter())
+        .filter_map(|element| element.expect_object("sort").ok())
+        .flatten()
+        .filter(|(name, options)| {
+            options.find_member("unmapped_type").is_some() && schema.find_field(name).is_none()
+        })
+        .map(|(name, _)| name.to_owned())
+        .collect()
+}
+
 /// Parses the `sort` of a URL, such as `price:asc,_id`.
 pub(super) fn parse_sort_parameter(schema: &Schema, text: &str) -> Result<Vec<SortKey>> {
     let to_element = |key| match str::rsplit_once(key, ':') {
@@ -100,8 +112,7 @@ fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> 
         "_id" | "_doc" => SortTarget::Key,
         _ if let Some(field_id) = unmapped_type.and_then(find_placeholder_id)
             && schema.find_field(name).is_none()
-            && !METADATA_FIELDS.contains(&name)
-            && !is_stored_only(schema, name) =>
+            && !METADATA_FIELDS.contains(&name) =>
         {
             SortTarget::Field(field_id)
         }

@@ -179,6 +179,8 @@ impl QueryParser<'_> {
                 None => factors_by_name.push((name, factor)),
             };
             if pattern.contains('*') {
+                self.field_patterns
+                    .extend((pattern != "*").then(|| pattern.to_owned()));
                 let fields = self
                     .schema
                     .fields

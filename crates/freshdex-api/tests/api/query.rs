@@ -3,6 +3,7 @@
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use freshdex_api::codec::parse_search_body;
+use freshdex_core::catalog::{IndexTemplate, TemplateKind, Templates};
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::VectorSpace;
 use freshdex_core::value::Scalar;
@@ -428,24 +429,59 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
     }
 }
 
+/// They cover `client.address` or `offers.seller`, and would ignore an unmapped field.
+const LENIENT_SEARCHES: [&str; 7] = [
+    r#"{"query":{"exists":{"field":"client"}}}"#,
+    r#"{"query":{"exists":{"field":"*.address"}}}"#,
+    r#"{"query":{"exists":{"field":"*.seller"}}}"#,
+    r#"{"query":{"multi_match":{"query":"a","fields":"client.*"}}}"#,
+    r#"{"post_filter":{"exists":{"field":"client"}}}"#,
+    r#"{"sort":{"client.address.port":{"unmapped_type":"long"}}}"#,
+    r#"{"docvalue_fields":["client.address"]}"#,
+];
+
 #[tokio::test]
 async fn search_of_a_stored_only_field_names_the_unsupported_types() {
     let server = TestServer::start().await;
-    let body =
-        r#"{"mappings":{"properties":{"client.address":{"type":"object","enabled":false}}}}"#;
+    let body = br#"{"index_patterns":"logs","mappings":{"properties":{
+        "client":{"properties":{"address":{"type":"ip"},"name":{"type":"keyword"}}},
+        "offers":{"type":"nested","properties":{"seller":{"type":"text"}}}}}}"#;
+    let template = IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body).unwrap();
+    let templates = Templates::default().put_template(template, false).unwrap();
+    server.lock_state().templates = templates.into();
+    server.send_request("PUT /logs", "").await.expect_json(200);
+    for body in LENIENT_SEARCHES.into_iter().chain([
+        r#"{"query":{"term":{"client.address":"a"}}}"#,
+        r#"{"aggs":{"clients":{"terms":{"field":"client.address"}}}}"#,
+    ]) {
+        let response = server.send_request("POST /logs/_search", body).await;
+        response.assert_error(400, "[geo_point]");
+    }
+    for request_line in ["POST /logs/_count", "POST /logs/_delete_by_query"] {
+        let response = server.send_request(request_line, LENIENT_SEARCHES[0]).await;
+        response.assert_error(400, "[geo_point]");
+    }
+    for body in [
+        r#"{"query":{"multi_match":{"query":"a"}},"docvalue_fields":["*"]}"#,
+        r#"{"query":{"exists":{"field":"*.name"}},"docvalue_fields":["client.name"]}"#,
+    ] {
+        let response = server.send_request("POST /logs/_search", body).await;
+        response.expect_json(200);
+    }
+}
+
+#[tokio::test]
+async fn search_ignores_an_object_that_the_user_has_disabled() {
+    let server = TestServer::start().await;
+    let body = r#"{"mappings":{"properties":{"client.name":{"type":"keyword"},
+        "client.address":{"enabled":false},"offers":{"enabled":false}}}}"#;
     server
         .send_request("PUT /logs", body)
         .await
         .expect_json(200);
-    for body in [
-        r#"{"query":{"term":{"client.address":"a"}}}"#,
-        r#"{"query":{"exists":{"field":"client"}}}"#,
-        r#"{"query":{"exists":{"field":"*.address"}}}"#,
-        r#"{"sort":{"client.address.port":{"unmapped_type":"long"}}}"#,
-        r#"{"aggs":{"clients":{"terms":{"field":"client.address"}}}}"#,
-    ] {
+    for body in LENIENT_SEARCHES {
         let response = server.send_request("POST /logs/_search", body).await;
-        response.assert_error(400, "[geo_point]");
+        response.expect_json(200);
     }
 }
 

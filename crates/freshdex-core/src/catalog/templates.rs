@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::stored_only::{check_copy_sources, create_stored_only_mapping, has_stored_only_type};
 use crate::cluster_version::ClusterVersion;
 use crate::json::{JsonValue, decode_text};
 use crate::mapping::{
@@ -17,8 +18,6 @@ const MAX_TEMPLATE_COUNT: usize = 200;
 const MAX_TOTAL_BYTES: usize = 4 << 20;
 const MAX_PATTERN_COUNT: usize = 32;
 const MAX_NAME_BYTES: usize = 255;
-/// The default templates of log shippers have fields of these types, which cannot be searched here.
-const STORED_ONLY_TYPES: [&str; 4] = ["ip", "geo_point", "half_float", "nested"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TemplateKind {
@@ -92,7 +91,11 @@ impl IndexTemplate {
         if template.patterns.is_empty() {
             return Err(Error::invalid_request("[index_patterns] is missing"));
         }
-        template.index_json = JsonValue::Object(index_members).to_string();
+        let index_body = JsonValue::Object(index_members);
+        if let Some(mappings) = index_body.find_member("mappings") {
+            check_copy_sources(mappings, false)?;
+        }
+        template.index_json = index_body.to_string();
         create_definition("template", &template.parse_index_body()?)?;
         Ok(template)
     }
@@ -166,7 +169,7 @@ fn have_common_match(left: &str, right: &str) -> bool {
         && (left_suffix.ends_with(right_suffix) || right_suffix.ends_with(left_suffix))
 }
 
-/// Replaces what only a template may have: a field of [`STORED_ONLY_TYPES`] becomes a disabled object, and a text field
+/// Replaces what only a template may have: a stored-only field becomes a disabled object, and a text field
 /// keeps its norms.
 fn adapt_mappings(value: &mut JsonValue<'_>) {
     match value
@@ -174,13 +177,7 @@ fn adapt_mappings(value: &mut JsonValue<'_>) {
         .and_then(JsonValue::get_scalar_text)
     {
         Some("text") => drop(value.remove_member("norms")),
-        Some(type_name) if STORED_ONLY_TYPES.contains(&type_name) => {
-            let object_type = ("type".into(), JsonValue::String("object".into()));
-            *value = JsonValue::Object(vec![
-                object_type,
-                ("enabled".into(), JsonValue::Boolean(false)),
-            ]);
-        }
+        _ if has_stored_only_type(value) => *value = create_stored_only_mapping(value),
         _ => {}
     }
     match value {
