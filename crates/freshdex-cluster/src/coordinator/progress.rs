@@ -58,6 +58,8 @@ pub(super) struct ShardProgress {
     takeover_start_time: Option<Time>,
     settled_through: Timestamp,
     highest_prepare_timestamp: Timestamp,
+    /// The highest prepare timestamp of the first owner that became active in this term, if it replayed a log then.
+    replayed_through: Timestamp,
     pub tiers: Option<TierStatistics>,
 }
 
@@ -91,6 +93,8 @@ impl ShardProgress {
             ReplicaState::UploadsStalled | ReplicaState::Saturated => ReplicaState::Open,
             state => state,
         };
+        let awaits_first_owner =
+            self.last_active_owner.is_none() && self.states.contains_key(&from);
         self.record_state(now, from, state);
         match &report.failure {
             Some(failure) => self.failures.insert(from, failure.clone()),
@@ -125,6 +129,9 @@ impl ShardProgress {
         {
             if std::mem::replace(&mut self.active_epoch, epoch) != epoch {
                 self.drain_start = None;
+            }
+            if awaits_first_owner {
+                self.replayed_through = highest_prepare_timestamp;
             }
             self.last_active_owner = Some(from);
             self.takeover_start_time = None;
@@ -339,6 +346,10 @@ impl IndexProgress {
                 .map(|(_, replica)| replica.pressure)
                 .fold(next.pressure, f32::max);
             next.is_writable &= shard.is_owner_active(placement);
+        }
+        // The clock limit of an outdated cluster state can be below acknowledged batches.
+        if (self.shards.iter()).any(|shard| shard.replayed_through > next.read_timestamp) {
+            next.read_timestamp = Timestamp::ZERO;
         }
         next.read_timestamp = next.read_timestamp.max(self.publication.read_timestamp);
         next.settled_through = next.settled_through.min(next.read_timestamp);
