@@ -18,6 +18,10 @@ const ROUND_TRIP_MARGIN_SECONDS: f32 = 0.06;
 const PUT_MARGIN_SECONDS: f32 = 0.4;
 const PUT_FAILURE_MARGIN_SECONDS: f32 = 0.9;
 
+/// While most nodes lose packets above this ratio, the pings on the busiest connections wait for retransmissions.
+const SHARED_LOSS_RATIO: f32 = 0.01;
+const RETRANSMISSION_TIMEOUT_SECONDS: f32 = 0.2;
+
 /// An unhealthy node has little load, so it recovers only within this part of each margin.
 const RECOVERY_MARGIN_FRACTION: f32 = 0.33;
 
@@ -260,9 +264,13 @@ impl HealthInput<'_> {
                 .get(node_id)
                 .is_some_and(|observation| observation.has_cache_failure)
         });
-        let loss_ratios = (self.members.iter())
+        let loss_ratios: BTreeMap<_, _> = (self.members.iter())
             .map(|&node_id| (node_id, self.get_loss_ratio(node_id)))
             .collect();
+        let mut round_trip_margin = ROUND_TRIP_MARGIN_SECONDS;
+        if find_median(loss_ratios.values().copied()) > Some(SHARED_LOSS_RATIO) {
+            round_trip_margin += RETRANSMISSION_TIMEOUT_SECONDS;
+        }
         // Under a uniform overload, about half of the replicas are behind their counterparts.
         let lagging_owners = self.list_minority(4, |node_id| self.lagging_owners.contains(node_id));
         let pressured_standbys = self.list_minority(4, |node_id| {
@@ -278,11 +286,7 @@ impl HealthInput<'_> {
             (Symptom::MissedReports, self.returned_nodes.clone()),
             (
                 Symptom::SlowRoundTrips,
-                list_slow_nodes(
-                    &round_trips,
-                    &reference_round_trips,
-                    ROUND_TRIP_MARGIN_SECONDS,
-                ),
+                list_slow_nodes(&round_trips, &reference_round_trips, round_trip_margin),
             ),
             (Symptom::SlowPuts, slow_writers),
             (
