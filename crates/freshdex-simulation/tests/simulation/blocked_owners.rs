@@ -227,7 +227,7 @@ fn owner_with_slow_flushes_is_replaced() {
 #[should_panic(expected = "known issue: an owner with a slow disk keeps its shard")]
 fn known_issue_owner_with_a_slow_disk_is_not_replaced() {
     assert!(
-        is_writable_with_fault(1, |fixture| fixture
+        is_writable_with_fault(8, |fixture| fixture
             .owner
             .process
             .set_flush_delay(3 * SECOND)),
