@@ -397,6 +397,21 @@ fn known_issue_split_into_very_many_shards_delays_writes() {
 
 #[test]
 fn children_share_one_download_of_their_parent_after_a_cache_loss() {
+    check_shared_download(restart_without_caches);
+}
+
+#[test]
+fn children_share_one_download_of_damaged_cache_files() {
+    check_shared_download(|cluster| {
+        cluster.kill_all_nodes();
+        for machine in cluster.list_machines() {
+            cluster.corrupt_cache(machine, 1.0).unwrap();
+            cluster.start_node(machine);
+        }
+    });
+}
+
+fn check_shared_download(restart_nodes: fn(&Cluster)) {
     run_splittable(3, async |_, workload| {
         let cluster = &workload.cluster;
         set_merges_paused(workload, true).await?;
@@ -406,7 +421,7 @@ fn children_share_one_download_of_their_parent_after_a_cache_loss() {
         let mut files = cluster.store.list_objects();
         files.retain(|path, _| path.contains("/files/"));
         let stored_bytes: u64 = files.values().map(|content| content.len() as u64).sum();
-        restart_without_caches(cluster);
+        restart_nodes(cluster);
         cluster.wait_until_green().await?;
         for gateway in cluster.list_gateways() {
             let statistics = gateway.call_node(|node| async move { node.get_node_statistics() });

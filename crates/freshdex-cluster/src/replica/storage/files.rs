@@ -276,7 +276,7 @@ impl ShardFiles {
         Ok(())
     }
 
-    async fn is_cached(&self, file: &FileReference) -> bool {
+    pub(super) async fn is_cached(&self, file: &FileReference) -> bool {
         let cache = self.cache.clone();
         let file = file.clone();
         let verify_file = move || cache.has_intact_file(&file).unwrap_or(false);

@@ -8,6 +8,7 @@ use freshdex_core::Result;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{FileReference, Job};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::ReplicaStorage;
@@ -16,6 +17,8 @@ use super::manifest::Manifest;
 use crate::catalog::ShardKey;
 use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
+
+const CONCURRENT_VERIFICATIONS: usize = 4;
 
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -79,15 +82,21 @@ impl ShardFiles {
     }
 
     /// Fetches the inherited ones of `files` that the cache lacks, once for all children that open at the same time.
+    /// Returns those of which the cache then has a verified copy.
     pub(super) async fn download_inherited_files(
         &self,
         host: &ReplicaHost,
         files: &[FileReference],
         limit: &TransferLimit,
-    ) -> Result<()> {
+    ) -> Result<Vec<FileReference>> {
         let key = self.locations.key;
+        let mut verified_files = Vec::new();
         for writer in Vec::from_iter(self.locations.list_ancestors()) {
-            let missing_files = self.list_missing_files(files, writer);
+            let mut inherited_files = files.to_vec();
+            inherited_files.retain(|file| self.locations.find_writer(&file.name) == writer);
+            let missing_files = self
+                .verify_cached_files(inherited_files, &mut verified_files)
+                .await;
             if missing_files.is_empty() {
                 continue;
             }
@@ -96,29 +105,47 @@ impl ShardFiles {
                 .downloads
                 .get_files(host, key.index_id, writer);
             let mut sources = sources.lock().await;
-            let find_link = |file: FileReference| {
+            let find_link = |file: &FileReference| {
                 let directory = sources.get(&file.name)?.to_cache_name();
-                Some((file.name, directory))
+                Some((file.name.clone(), directory))
             };
-            let links = missing_files.into_iter().filter_map(find_link).collect();
+            let links = missing_files.iter().filter_map(find_link).collect();
             self.create_links(host, links).await;
-            let missing_files = self.list_missing_files(files, writer);
+            let missing_files = self
+                .verify_cached_files(missing_files, &mut verified_files)
+                .await;
             self.check_cache_space(host, &missing_files).await?;
             // Before the download, because a change of the replica's role cancels it.
             sources.extend(missing_files.iter().map(|file| (file.name.clone(), key)));
-            // The caller fetches all files, and then handles those that are gone.
-            self.fetch_each_file(host, missing_files, limit).await;
+            // The caller fetches the other files, and then handles those that are gone.
+            let results = self.fetch_each_file(host, missing_files, limit).await;
+            verified_files.extend(results.into_iter().flatten());
         }
-        Ok(())
+        Ok(verified_files)
     }
 
-    /// Returns those of `files` that `writer` has written and that the cache lacks.
-    fn list_missing_files(&self, files: &[FileReference], writer: ShardKey) -> Vec<FileReference> {
-        let cached_names = BTreeSet::from_iter(self.cache.list_cached_files());
-        let is_missing = |file: &&FileReference| {
-            self.locations.find_writer(&file.name) == writer && !cached_names.contains(&file.name)
-        };
-        files.iter().filter(is_missing).cloned().collect()
+    /// Adds the intact ones of `files` to `verified_files`. Returns the others, which it removes from the cache.
+    async fn verify_cached_files(
+        &self,
+        files: Vec<FileReference>,
+        verified_files: &mut Vec<FileReference>,
+    ) -> Vec<FileReference> {
+        let verify_file = |file| async move { (self.is_cached(&file).await, file) };
+        let mut results = stream::iter(files)
+            .map(verify_file)
+            .buffered(CONCURRENT_VERIFICATIONS);
+        let mut missing_files = Vec::new();
+        while let Some((is_intact, file)) = results.next().await {
+            match is_intact {
+                true => verified_files.push(file),
+                false => missing_files.push(file),
+            }
+        }
+        if !missing_files.is_empty() {
+            let names = missing_files.iter().map(|file| file.name.clone()).collect();
+            self.remove_cached_files(names).await;
+        }
+        missing_files
     }
 
     /// Each of `links` has a file's name and its source directory.

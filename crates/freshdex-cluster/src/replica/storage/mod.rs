@@ -120,7 +120,7 @@ impl CachedManifest {
                     &manifest,
                 ))
                 .await;
-            let new_files: Vec<_> = manifest
+            let mut new_files: Vec<_> = manifest
                 .table
                 .list_files()
                 .filter(|file| !verified_files.contains(*file))
@@ -128,9 +128,12 @@ impl CachedManifest {
                 .collect();
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
             files.link_inherited_files(host, &new_files).await;
-            files
-                .download_inherited_files(host, &new_files, &limit)
-                .await?;
+            verified_files.extend(
+                files
+                    .download_inherited_files(host, &new_files, &limit)
+                    .await?,
+            );
+            new_files.retain(|file| !verified_files.contains(file));
             files.check_cache_space(host, &new_files).await?;
             let results = files.fetch_each_file(host, new_files, &limit).await;
             verified_files.extend(results.iter().flatten().cloned());
