@@ -15,14 +15,14 @@ The first owner now stores a second object, `created`, and the 2,500 seeds pass 
 
 **Two further proofs** came from a second attempt, which asked who else knows of a log's last segments.
 1. Each replica keeps the position of its last durable prepare in a mapped file of its cache (`position_marker.rs`). A claimant whose log ends before it stores the marker.
-   The record names the owner's process, so the cache of a diverged copy proves nothing. It counts only at the first claim after that owner, so deleting the marker also accepts a final loss.
+   The record names the owner's process, so the cache of a diverged copy proves nothing. It counts [until a marker is stored](new-position-proof-used-once.md), so deleting the marker also accepts a final loss.
 2. Any standby that had once followed its owner skipped the check against the other shards. One that lagged therefore sealed a truncated log, with green health. Only a standby that is in sync skips it now.
 
 `cache_proves_the_loss_of_a_log_end` and `lagging_standby_checks_its_log_against_the_other_shards` failed before. The first proof costs one mapped page per replica.
 
-**What remains, and why.** If neither an object nor the claimant's cache proves the loss, the log is sealed early. Segments that return later are kept and reported.
+**What remains, and why.** If neither an object nor the cache of a member proves the loss, the log is sealed early. Segments that return later are kept and reported.
 - The early seal cannot be avoided. The claimant sees exactly what a crash before those segments leaves, and must open after such a crash. A further copy of the position is one more object that can be lost with the others.
-  Another node may still know the position, but a takeover must succeed while that node is down. Asking the nodes that happen to run would narrow the case, and was not built.
+  The claimant [asks the other members](new-repair-tears-batch.md). A node that is down or has not joined yet may still know the position, but a takeover must succeed without it.
 - The late segments cannot be replayed once the shard has taken a write. A `_create` of one key can be acknowledged on both sides of the seal, and no order of the two gives both their answers. Replaying them in place [reverted later writes](new-late-segment-before-flush.md).
   A replay before the next write would need an agreement of all shards, since one of them may have gone on, and the idle flush after the takeover would end that period. It was not built.
 

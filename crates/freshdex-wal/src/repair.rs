@@ -24,12 +24,17 @@ pub fn list_seal_positions(ends: &EpochEnds) -> impl Iterator<Item = LogPosition
     (ends.iter()).map(|(&epoch, &sequence)| LogPosition { epoch, sequence })
 }
 
+/// Returns whether the epoch of `position` was sealed without the segment there.
+pub fn is_beyond_seal(position: LogPosition, ends: &EpochEnds) -> bool {
+    (ends.get(&position.epoch)).is_some_and(|end| position.sequence >= *end)
+}
+
 pub fn is_repair_marker(path: &str) -> bool {
     path.ends_with(MARKER_SUFFIX)
 }
 
 /// Returns the path of a marker among `objects`. One is void once the log has continued in its epoch or a later one.
-pub(crate) fn find_repair_marker(objects: &[(String, u64)]) -> Option<String> {
+pub fn find_repair_marker(objects: &[(String, u64)]) -> Option<String> {
     let last_written_epoch = parse_segments(objects, LogPosition::START)
         .into_iter()
         .rfind(|(_, size_bytes)| !is_seal_size(*size_bytes))

@@ -28,6 +28,7 @@ use crate::gateway::forwarding::ForwardedCall;
 use crate::gateway::monitoring::StatisticsRequest;
 use crate::replica::ReplicaHost;
 use crate::replica::export::ExportRequest;
+use crate::replica::log_positions::LogPositionsRequest;
 use crate::replica::read_request::ReadRequest;
 use crate::replica::requests::{MaintenanceRequest, PrefetchRequest, TiersRequest};
 use crate::replica::storage::cache::Cache;
@@ -165,6 +166,9 @@ impl Node {
             }
             RequestKind::StoreProbe => {
                 endpoint.serve_call::<StoreProbeRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::LogPositions => {
+                endpoint.serve_call::<LogPositionsRequest>(replicas, from, call_id, body)
             }
             RequestKind::Staging => {
                 endpoint.serve_call::<StagingRequest>(&replicas.staging_area, from, call_id, body)

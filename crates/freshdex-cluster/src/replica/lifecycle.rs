@@ -1,7 +1,7 @@
 //! One replica's changes of role.
 //!
 //! The engine outlives the roles: what it has applied is committed, so it stays valid through promotion, demotion
-//! and fencing, and keeps answering queries meanwhile.
+//! and fencing, and keeps answering queries meanwhile. It is reopened if the log is sealed without a segment that it has applied.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -209,9 +209,11 @@ impl Replica {
             .with_duplicate_puts(context.config.duplicates_wal_puts);
         let mut participant = ShardParticipant::new(context, key, wal, log);
         participant.observe_steady_time(context, manifest.value.table.get_steady_time());
+        let epoch_ends = manifest.value.epoch_ends.clone();
         let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
         let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(context, participant, events, maintenance));
+        owner.stream.epoch_ends = epoch_ends;
         if epoch > 1 {
             owner.stream.expect_returning_replica(context.now);
         }

@@ -7,15 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use freshdex_core::service::IndexId;
-use freshdex_core::{Error, Result, Timestamp};
+use freshdex_core::{Error, Result, ShardId, Timestamp};
 use freshdex_wal::{
     Epoch, EpochEnds, LogContent, LogPosition, Store, count_lost_segments, create_repair_marker,
-    is_repair_marker, is_seal_size, list_log_objects, list_seal_positions, read_last_records,
+    find_repair_marker, is_repair_marker, is_seal_size, list_log_objects, list_seal_positions,
+    read_last_records,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::ReplicaHost;
+use super::log_positions::LogPositions;
 use super::storage::manifest::{Manifest, ManifestObject};
 use crate::catalog::{IndexState, ShardKey};
 use crate::commit::log_bounds::LogBounds;
@@ -44,7 +47,8 @@ impl ReplicaPosition {
     }
 }
 
-/// What the manifests and the last segments of an index prove about each of its logs. It stays true forever.
+/// What the manifests and the last segments of an index prove about each of its logs. Except for `repairs`, it stays
+/// true forever.
 #[derive(Clone, Default)]
 pub(crate) struct LogRequirements {
     bounds: LogBounds,
@@ -54,19 +58,36 @@ pub(crate) struct LogRequirements {
     has_operations: bool,
     /// The commit timestamps and participants of the last batches. Only logs of version 1 depend on them.
     committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
-    /// A segment of the claimed shard that was durable, according to this node's cache.
+    /// A segment of the claimed shard that was durable, according to a node's cache.
     pub(super) cached_position: Option<LogPosition>,
+    pub(super) positions: LogPositions,
+    /// The shards that have a repair marker, or whose claimant is about to store one.
+    repairs: BTreeSet<ShardId>,
+    /// Of each shard's manifest.
+    sealed_timestamps: BTreeMap<ShardId, BTreeMap<Epoch, Timestamp>>,
 }
 
 impl LogRequirements {
     /// Skips what it cannot read, which the shard that needs it reports.
     pub(crate) async fn read_index(store: &Store, index: &IndexState) -> Self {
+        Self::read_with_positions(store, index, LogPositions::default()).await
+    }
+
+    async fn read_with_positions(
+        store: &Store,
+        index: &IndexState,
+        positions: LogPositions,
+    ) -> Self {
         let keys: Vec<_> = index.list_placements().map(|(key, _)| key).collect();
         let reads = keys
             .into_iter()
-            .map(|key| Self::read_shard(store, index, key));
+            .map(|key| Self::read_shard(store, index, key, &positions));
         let mut requirements = Self::default();
         for shard in join_all(reads).await.into_iter().flatten() {
+            requirements.repairs.extend(shard.repairs);
+            requirements
+                .sealed_timestamps
+                .extend(shard.sealed_timestamps);
             requirements.has_operations |= shard.has_operations;
             requirements.bounds.merge_bounds(&shard.bounds);
             requirements.flushed_through = requirements.flushed_through.max(shard.flushed_through);
@@ -74,10 +95,18 @@ impl LogRequirements {
                 .committed_batches
                 .extend(shard.committed_batches);
         }
-        requirements
+        Self {
+            positions,
+            ..requirements
+        }
     }
 
-    async fn read_shard(store: &Store, index: &IndexState, key: ShardKey) -> Result<Self> {
+    async fn read_shard(
+        store: &Store,
+        index: &IndexState,
+        key: ShardKey,
+        positions: &LogPositions,
+    ) -> Result<Self> {
         let manifest = ManifestObject::new(store, index, key).read_manifest().await;
         let manifest = manifest.unwrap_or_default();
         let directory = key.to_wal_directory();
@@ -87,6 +116,12 @@ impl LogRequirements {
         };
         let (start, ends) = (manifest.replay_point, &manifest.epoch_ends);
         let objects = list_log_objects(store, &directory, start).await;
+        // Nobody checks the log of a shard that still has its owner.
+        let assigned_epoch = index.shards[key.shard_id as usize].epoch;
+        let last_position = (positions.find_position(key, &manifest))
+            .filter(|position| position.epoch < assigned_epoch);
+        let needs_repair =
+            is_log_before(&objects, last_position) || find_repair_marker(&objects).is_some();
         let records = read_last_records(store, &directory, &objects, start, ends, segment_count);
         let log = decode_log(&records.await?)?;
         let has_operations = (log.prepares.iter())
@@ -101,6 +136,9 @@ impl LogRequirements {
             committed_batches: committed_batches.collect(),
             bounds: log.bounds,
             cached_position: None,
+            positions: LogPositions::default(),
+            repairs: BTreeSet::from_iter(needs_repair.then_some(key.shard_id)),
+            sealed_timestamps: [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
             has_operations,
             flushed_through: Some(manifest.table.get_flushed_timestamp())
                 .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
@@ -149,6 +187,56 @@ impl LogRequirements {
         required_batches.map(|(batch_id, _)| *batch_id).collect()
     }
 
+    /// Fails while another shard's log is being repaired, because the log of `key` may have lost the same batches.
+    pub(super) fn check_other_repairs(&self, key: ShardKey) -> Result<()> {
+        match self.repairs.iter().find(|other| **other != key.shard_id) {
+            Some(&shard_id) => Err(Error::unavailable(format!(
+                "the takeover waits for the repair of {}",
+                ShardKey { shard_id, ..key }.to_wal_directory()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if `content`, which was read from `position` on, commits a batch that another shard's sealed log lacks.
+    pub(super) fn verify_other_seals(
+        &self,
+        key: ShardKey,
+        position: ReplicaPosition,
+        content: &LogContent,
+    ) -> Result<()> {
+        if self.sealed_timestamps.values().all(BTreeMap::is_empty) {
+            return Ok(());
+        }
+        let mut last_epochs = BTreeMap::<ShardId, Epoch>::new();
+        let segments = (content.epochs.iter())
+            .flat_map(|epoch| epoch.records.chunk_by(|left, right| left.0 == right.0));
+        for records in segments {
+            let segment = decode_log(records)?;
+            let batches = segment.prepares.iter().map(|prepare| &prepare.batch);
+            for participant in batches.flat_map(|batch| batch.participants.iter()) {
+                let epoch = last_epochs.entry(participant.shard_id).or_default();
+                *epoch = participant.epoch.max(*epoch);
+            }
+            for (&shard_id, last_epoch) in &last_epochs {
+                // A bound above `received_through` is of a batch in `content`, and so of an epoch up to `last_epoch`.
+                if shard_id != key.shard_id
+                    && let Some(timestamps) = self.sealed_timestamps.get(&shard_id)
+                    && let Some((_, &sealed_through)) = timestamps.range(last_epoch..).next()
+                    && segment.bounds.get_bound(shard_id)
+                        > sealed_through.max(position.received_through)
+                {
+                    return Err(Error::unavailable(format!(
+                        "{} commits a batch that the log of shard {shard_id} was sealed without; delete this segment \
+                         and the later objects of its epoch, and send their writes again",
+                        records[0].0.to_path(&key.to_wal_directory())
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if `content`, which was read from `position` on after these requirements, lacks something.
     pub(crate) fn verify_log(
         &self,
@@ -173,7 +261,7 @@ impl LogRequirements {
         if self.cached_position >= Some(end) {
             return Err(create_error(
                 end,
-                "this node's cache shows that it was written",
+                "a node's cache shows that it was written",
             ));
         }
         // The batches that the log lacks can no longer be replayed, and the owner reports their segments.
@@ -348,7 +436,12 @@ pub(super) async fn is_log_lost(
 pub(crate) struct RequirementReads(Mutex<BTreeMap<IndexId, Weak<OnceCell<LogRequirements>>>>);
 
 impl RequirementReads {
-    pub(super) async fn read_index(&self, store: &Store, index: &IndexState) -> LogRequirements {
+    pub(super) async fn read_index(
+        &self,
+        host: &Arc<ReplicaHost>,
+        store: &Store,
+        index: &IndexState,
+    ) -> LogRequirements {
         let cell = {
             let mut cells = self.0.lock();
             cells.retain(|_, cell| cell.strong_count() > 0);
@@ -357,7 +450,16 @@ impl RequirementReads {
             *entry = Arc::downgrade(&cell);
             cell
         };
-        let read = cell.get_or_init(|| LogRequirements::read_index(store, index));
+        let read = cell.get_or_init(|| async {
+            let positions = LogPositions::collect_positions(host, index).await;
+            match index.shards.len() {
+                1 => LogRequirements {
+                    positions,
+                    ..LogRequirements::default()
+                },
+                _ => LogRequirements::read_with_positions(store, index, positions).await,
+            }
+        });
         read.await.clone()
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use freshdex_core::Timestamp;
 use freshdex_core::service::TierStatistics;
-use freshdex_wal::Epoch;
-use serde::{Deserialize, Serialize};
+use freshdex_wal::{Epoch, LogPosition};
+use serde::{Deserialize, Deserializer, Serialize};
 use strum::IntoStaticStr;
 
 use crate::catalog::{NodeId, ShardKey, Watermark};
@@ -16,7 +16,8 @@ use crate::rpc::{Notification, NotificationKind};
 pub(crate) enum StreamMessage {
     /// Standby to owner.
     Subscription(Subscription),
-    /// Owner to standby: the batches after `received_through` are no longer in memory, so reopen from the manifest.
+    /// Owner to standby: the batches after `received_through` are no longer in memory, or the log was sealed without
+    /// earlier ones, so reopen from the manifest.
     StreamExpired {
         key: ShardKey,
         received_through: Timestamp,
@@ -35,6 +36,9 @@ pub(crate) struct Subscription {
     pub applied_through: Timestamp,
     /// The standby has missed a message of the stream with this id, so the owner continues from `received_through`.
     pub gap_stream_id: Option<u64>,
+    /// The standby's batches are in the log up to this segment.
+    #[serde(deserialize_with = "decode_trailing_position")]
+    pub log_position: Option<LogPosition>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +51,16 @@ pub(crate) struct Replication {
     pub batches: Vec<Arc<CommittedBatch>>,
     pub watermark: Watermark,
     pub manifest_revision: u64,
+    /// A durable segment. `batches` are in the log up to it.
+    #[serde(deserialize_with = "decode_trailing_position")]
+    pub log_position: Option<LogPosition>,
+}
+
+/// Decodes the last field of a message, which builds before cluster version 3 omit and ignore.
+fn decode_trailing_position<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<LogPosition>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Notification for Replication {
@@ -95,4 +109,26 @@ pub(crate) enum OwnerReport {
     Stopped { epoch: Epoch },
     /// The takeover makes no progress, for a reason that another node may not have. From cluster version 3.
     Blocked { epoch: Epoch },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_position_is_compatible_with_cluster_version_2() {
+        let key = ShardKey {
+            index_id: 1,
+            shard_id: 2,
+        };
+        let fields = (key, NodeId(3), Timestamp(5), Timestamp(4), Some(6_u64));
+        let encoded = postcard::to_io(&fields, Vec::new()).unwrap();
+        let mut subscription: Subscription = postcard::from_bytes(&encoded).unwrap();
+        assert_eq!(subscription.log_position, None);
+        subscription.log_position = Some(LogPosition::START);
+        let encoded = postcard::to_io(&subscription, Vec::new()).unwrap();
+        assert_eq!(postcard::from_bytes(&encoded), Ok(fields));
+        let decoded: Subscription = postcard::from_bytes(&encoded).unwrap();
+        assert_eq!(decoded.log_position, subscription.log_position);
+    }
 }

@@ -6,6 +6,7 @@ pub(crate) mod export;
 mod host;
 mod lifecycle;
 pub(crate) mod log_check;
+pub(crate) mod log_positions;
 mod memory_quarantine;
 mod message;
 mod owner;

@@ -6,7 +6,9 @@ use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
-use freshdex_wal::{Epoch, LogPosition, Versioned, list_log_objects, read_listed_log};
+use freshdex_wal::{
+    Epoch, LogPosition, Versioned, is_beyond_seal, list_log_objects, read_listed_log,
+};
 use futures::FutureExt;
 
 use super::engine::Engine;
@@ -15,7 +17,6 @@ use super::log_check::{
     is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
-use super::storage::position_marker::PositionMarker;
 use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::IndexState;
@@ -37,6 +38,8 @@ pub(crate) struct Takeover {
 pub(super) struct OpenReplica {
     manifest: Arc<Manifest>,
     position: ReplicaPosition,
+    /// Its batches are in the log up to this segment.
+    log_position: Option<LogPosition>,
     /// It has kept up with the acknowledged batches, so it does not depend on the store for them.
     is_in_sync: bool,
 }
@@ -50,6 +53,7 @@ impl OpenReplica {
                 replay_point: engine.history.get_replay_point(),
                 inherited_through: engine.storage.get_manifest().get_inherited_timestamp(),
             },
+            log_position: engine.storage.position_marker.get_table_position(),
             is_in_sync: (engine.applied)
                 .is_some_and(|applied| applied.timestamp >= engine.read_timestamp),
         }
@@ -98,9 +102,9 @@ pub(super) async fn take_over_shard(
     let store = &host.control_store.with_class(RequestClass::Recovery);
     let index = host.find_index(key)?;
     let is_failover = replica.as_ref().is_some_and(|replica| replica.is_in_sync);
-    let mut requirements = match is_failover || epoch == 1 || index.shards.len() == 1 {
+    let mut requirements = match is_failover || epoch == 1 {
         true => LogRequirements::default(),
-        false => host.requirement_reads.read_index(store, &index).await,
+        false => host.requirement_reads.read_index(host, store, &index).await,
     };
     let installed = replica
         .as_ref()
@@ -108,14 +112,6 @@ pub(super) async fn take_over_shard(
         .unwrap_or_default();
     let mut object = ManifestObject::new(store, &index, key);
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
-    // The claim replaces the owner, so this proof counts once. The operator can then accept the loss.
-    if !is_failover
-        && let Some((owner, position)) = PositionMarker::open(host, key).await.find_position()
-        && let Ok(stored) = object.read_manifest().await
-        && (stored.owner, stored.epoch) == (Some(owner), position.epoch)
-    {
-        requirements.cached_position = Some(position);
-    }
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
     let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed, &initial);
     let manifest = match claim.await {
@@ -128,8 +124,14 @@ pub(super) async fn take_over_shard(
     };
     let mut position = ReplicaPosition::from_manifest(&manifest.value);
     let mut is_open = false;
+    let epoch_ends = &manifest.value.epoch_ends;
+    let table_position = replica.as_ref().and_then(|replica| replica.log_position);
+    let has_lost_batches = table_position.is_some_and(|last| is_beyond_seal(last, epoch_ends));
+    let unsealed_epoch = manifest.value.replaced_claim.map(|(epoch, _)| epoch);
+    requirements.cached_position = (requirements.positions.find_position(key, &manifest.value))
+        .max(table_position.filter(|last| Some(last.epoch) == unsealed_epoch));
     match replica.map(|replica| replica.position) {
-        Some(open) if open.received_through >= position.received_through => {
+        Some(open) if open.received_through >= position.received_through && !has_lost_batches => {
             position.received_through = open.received_through;
             position.replay_point = position.replay_point.max(open.replay_point);
             is_open = true;
@@ -139,7 +141,6 @@ pub(super) async fn take_over_shard(
     }
 
     let directory = key.to_wal_directory();
-    let epoch_ends = &manifest.value.epoch_ends;
     let account = host.open_allocation_account(key.index_id).await?;
     let mut needs_repair_marker = false;
     let replay_log = async {
@@ -171,6 +172,22 @@ pub(super) async fn take_over_shard(
             }
             let content = content?;
             if !content.has_later_epoch {
+                // The operator has accepted the loss, or an earlier claimant has sealed the log.
+                let end = Some(content.find_end().unwrap_or(start));
+                let lacks_segment = |last: LogPosition| {
+                    (content.epochs.iter())
+                        .any(|read| read.end.epoch == last.epoch && read.end <= last)
+                };
+                if is_open
+                    && table_position.is_some_and(lacks_segment)
+                    && requirements.cached_position < end
+                    && content.repair_marker.is_none()
+                {
+                    events.send_event(ReplicaEvent::Outdated);
+                    return Err(Error::unavailable(
+                        "the replica has applied batches that the log has lost",
+                    ));
+                }
                 if let Err(error) = requirements.verify_log(key, position, &content) {
                     needs_repair_marker = error.kind == ErrorKind::Unavailable
                         && is_segment_lost(
@@ -182,6 +199,8 @@ pub(super) async fn take_over_shard(
                     return Err(error);
                 }
                 check_repair_marker(&content)?;
+                requirements.check_other_repairs(key)?;
+                requirements.verify_other_seals(key, position, &content)?;
             }
             Ok::<_, Error>((content, charge))
         };
@@ -191,7 +210,11 @@ pub(super) async fn take_over_shard(
         if content.has_later_epoch {
             return Ok(None);
         }
+        let record_count = content.list_records().count();
         content.seal_epochs(store, &directory).await?;
+        if content.list_records().count() > record_count {
+            requirements.verify_other_seals(key, position, &content)?;
+        }
         Ok(Some((
             decode_log(content.list_records())?,
             content,
@@ -204,7 +227,11 @@ pub(super) async fn take_over_shard(
     // like a loss. Both results therefore count only if the manifest still has this claim.
     match replayed {
         Ok(Some((log, content, storage))) => {
-            let stored = object.store_epoch_ends(&manifest, &content).await?;
+            let timestamps = log.prepares.iter().map(|prepare| prepare.prepare_timestamp);
+            let logged_through = timestamps.fold(position.received_through, Ord::max);
+            let stored = object
+                .store_epoch_ends(&manifest, &content, logged_through)
+                .await?;
             Ok(stored.map(|manifest| Takeover {
                 manifest,
                 log,
@@ -212,7 +239,11 @@ pub(super) async fn take_over_shard(
             }))
         }
         Err(error) if object.has_claim(&manifest.value).await? => Err(match needs_repair_marker {
-            true => start_repair(store, key, position.replay_point, epoch, error).await,
+            true => {
+                let error = start_repair(store, key, position.replay_point, epoch, error).await;
+                object.remove_replaced_claim(&manifest).await?;
+                error
+            }
             false => error,
         }),
         _ => Ok(None),

@@ -1,7 +1,7 @@
 //! Replication from an owner to its standbys.
 //!
-//! The stream carries committed batches only, in apply order. Those are facts in every epoch, so a standby never
-//! has to discard one, and can continue from any later owner at the timestamp that it has reached.
+//! The stream carries committed batches only, in apply order. Those are facts in every epoch, so a standby
+//! continues from any later owner at the timestamp that it has reached, unless the log has lost their segments.
 //!
 //! A gap restarts the stream once. Every message that is still in transit reveals the same gap, and a restart for each
 //! would queue a window per acknowledgement, until the link dropped messages and caused the next gap.
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
+use freshdex_wal::{EpochEnds, is_beyond_seal};
 
 use super::engine::Engine;
 use super::{Replication, StreamMessage, Subscription};
@@ -35,6 +36,8 @@ const RETURN_PERIOD: Duration = Duration::from_secs(30);
 pub(super) struct StreamSender {
     subscribers: BTreeMap<NodeId, Subscriber>,
     return_deadline: Time,
+    /// Of the epochs before the owner's.
+    pub epoch_ends: EpochEnds,
 }
 
 struct Subscriber {
@@ -58,7 +61,17 @@ impl StreamSender {
             received_through,
             applied_through,
             gap_stream_id,
+            log_position,
         } = *subscription;
+        if log_position.is_some_and(|position| is_beyond_seal(position, &self.epoch_ends)) {
+            return context.send_message(
+                standby,
+                StreamMessage::StreamExpired {
+                    key,
+                    received_through,
+                },
+            );
+        }
         // A removed node subscribes until it has rejoined, and would be forgotten and sent a window each time.
         if context
             .state
@@ -204,6 +217,7 @@ impl Subscriber {
                 batches,
                 watermark: covered,
                 manifest_revision,
+                log_position: engine.storage.position_marker.get_table_position(),
             };
             context.send_message(standby, replication);
         }
@@ -237,6 +251,9 @@ impl StreamReceiver {
                 .batches
                 .into_iter()
                 .for_each(|batch| engine.enqueue_batch(context, batch));
+            if let Some(position) = replication.log_position {
+                engine.record_durable_position(context, position);
+            }
             engine.enqueue_watermark(Some(replication.watermark));
             engine
                 .storage
@@ -264,6 +281,7 @@ impl StreamReceiver {
             received_through,
             applied_through: applied.min(received_through),
             gap_stream_id: self.gap_stream_id.take(),
+            log_position: engine.storage.position_marker.get_table_position(),
         };
         context.send_to_owner(key, StreamMessage::Subscription(subscription));
     }

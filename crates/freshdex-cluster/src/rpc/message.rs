@@ -135,6 +135,8 @@ pub(crate) enum RequestKind {
     StoreProbe,
     /// From cluster version 3.
     Staging,
+    /// From cluster version 3.
+    LogPositions,
 }
 
 impl RequestKind {

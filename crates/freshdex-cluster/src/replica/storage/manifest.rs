@@ -2,7 +2,9 @@
 //!
 //! An absent manifest counts as an empty one only if nothing shows that the shard has had an owner.
 
-use freshdex_core::{Error, Result};
+use std::collections::BTreeMap;
+
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_shard::TableManifest;
 use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
@@ -33,6 +35,13 @@ pub(crate) struct Manifest {
     /// Stored before the next epoch is written, because segments that an operator puts back can replace the seals.
     #[serde(default, skip_serializing_if = "EpochEnds::is_empty")]
     pub epoch_ends: EpochEnds,
+    /// The claim that an unfinished takeover has replaced, until a repair marker reports the loss of its segments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_claim: Option<(Epoch, NodeId)>,
+    /// No committed batch of the sealed epochs up to each key has a higher prepare timestamp. A takeover removes the
+    /// entries below the flushed timestamp, because every shard of the index has had an owner since.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sealed_timestamps: BTreeMap<Epoch, Timestamp>,
 }
 
 impl Record for Manifest {
@@ -54,11 +63,19 @@ impl Default for Manifest {
             is_terminal: false,
             ancestors: Vec::new(),
             epoch_ends: EpochEnds::new(),
+            replaced_claim: None,
+            sealed_timestamps: BTreeMap::new(),
         }
     }
 }
 
 impl Manifest {
+    /// Returns the epoch that can have segments and has no recorded end, and its owner.
+    pub(crate) fn find_unsealed_claim(&self) -> Option<(Epoch, NodeId)> {
+        self.replaced_claim
+            .or_else(|| Some((self.epoch, self.owner?)))
+    }
+
     /// Returns whether one process wrote both manifests in one epoch.
     pub(crate) fn has_same_claim(&self, other: &Self) -> bool {
         self.epoch == other.epoch && self.owner == other.owner
@@ -169,6 +186,7 @@ impl ManifestObject {
                 owner: Some(owner),
                 index_token: Some(self.index_token),
                 is_terminal: false,
+                replaced_claim: previous.find_unsealed_claim(),
                 ..previous.clone()
             };
             if previous.has_same_claim(&value) {
@@ -196,10 +214,13 @@ impl ManifestObject {
     }
 
     /// Stores where the epochs of `sealed_log` end. Returns `None` if another process has replaced `claimed`.
+    ///
+    /// No committed batch of those epochs has a prepare timestamp above `logged_through`.
     pub(crate) async fn store_epoch_ends(
         &self,
         claimed: &Versioned<Manifest>,
         sealed_log: &LogContent,
+        logged_through: Timestamp,
     ) -> Result<Option<Versioned<Manifest>>> {
         let mut value = claimed.value.clone();
         let ends = sealed_log.epochs.iter().map(|epoch| epoch.end);
@@ -207,8 +228,22 @@ impl ManifestObject {
         if value.epoch_ends == claimed.value.epoch_ends {
             return Ok(self.has_claim(&value).await?.then(|| claimed.clone()));
         }
+        let retained_timestamps = value.table.get_flushed_timestamp()..logged_through;
+        (value.sealed_timestamps).retain(|_, timestamp| retained_timestamps.contains(timestamp));
+        (value.sealed_timestamps).insert(value.epoch - 1, logged_through);
+        value.replaced_claim = None;
         value.revision += 1;
         self.replace_manifest(claimed, &value).await
+    }
+
+    /// Invalidates the log positions in all caches, so that deleting the repair marker accepts a loss.
+    pub(crate) async fn remove_replaced_claim(&self, claimed: &Versioned<Manifest>) -> Result<()> {
+        let mut value = claimed.value.clone();
+        if value.replaced_claim.take().is_some() {
+            value.revision += 1;
+            self.replace_manifest(claimed, &value).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the stored manifest has the epoch and the owner of `claimed`.

@@ -7,13 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshdex_wal::LogPosition;
+use parking_lot::Mutex;
 
 use super::cache::PersistentWords;
 use crate::catalog::{NodeId, ShardKey};
 use crate::replica::ReplicaHost;
 
-/// The words are the process id, the epoch, the sequence and the checksum of these three.
-pub(crate) struct PositionMarker(Arc<dyn PersistentWords>);
+pub(crate) struct PositionMarker {
+    /// The process id, the epoch, the sequence and the checksum of these three.
+    words: Arc<dyn PersistentWords>,
+    table_position: Mutex<Option<LogPosition>>,
+}
 
 pub(crate) fn get_marker_name(key: ShardKey) -> String {
     format!("{}.position", key.to_cache_name())
@@ -29,12 +33,24 @@ impl PositionMarker {
     /// A replica also opens if the cache has no room for the marker.
     pub(crate) async fn open(host: &ReplicaHost, key: ShardKey) -> Self {
         let words = host.open_marker_words(get_marker_name(key)).await;
-        Self(words.unwrap_or_else(|_| Arc::<[AtomicU64; 4]>::default()))
+        Self {
+            words: words.unwrap_or_else(|_| Arc::<[AtomicU64; 4]>::default()),
+            table_position: Mutex::default(),
+        }
+    }
+
+    /// Returns the highest position that was recorded since the table was opened.
+    pub(crate) fn get_table_position(&self) -> Option<LogPosition> {
+        *self.table_position.lock()
     }
 
     /// Returns the last recorded segment and the process that wrote it, unless the marker is new or damaged.
     pub(crate) fn find_position(&self) -> Option<(NodeId, LogPosition)> {
-        let words = self.0.get_words().each_ref().map(|word| word.load(Relaxed));
+        let words = self
+            .words
+            .get_words()
+            .each_ref()
+            .map(|word| word.load(Relaxed));
         let [owner, epoch, sequence, _] = words;
         let (owner, position) = (NodeId(owner), LogPosition { epoch, sequence });
         (words == encode_words(owner, position)).then_some((owner, position))
@@ -42,9 +58,16 @@ impl PositionMarker {
 
     /// Records that the segment of `owner` at `position` is durable and has a prepare.
     pub(crate) fn record_position(&self, owner: NodeId, position: LogPosition) {
+        let mut table_position = self.table_position.lock();
+        *table_position = Some(position).max(*table_position);
         let recorded = self.find_position().filter(|(other, _)| *other == owner);
         if recorded < Some((owner, position)) {
-            for (word, value) in self.0.get_words().iter().zip(encode_words(owner, position)) {
+            for (word, value) in self
+                .words
+                .get_words()
+                .iter()
+                .zip(encode_words(owner, position))
+            {
                 word.store(value, Relaxed);
             }
         }

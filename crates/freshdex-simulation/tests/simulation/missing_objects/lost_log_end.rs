@@ -1,8 +1,9 @@
 //! The loss of a log's last segments, of which the log itself has no proof.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::sleep;
 
 use super::{Objects, REPAIR_MARKER_SUFFIX, run_with_shards};
@@ -29,10 +30,15 @@ impl Fixture {
         sleep(SECOND).await;
         self.stop_nodes().await;
         history.lock().remove_last_responses(write_count);
-        let mut segments = cluster.store.list_objects();
+        Ok(self.remove_new_segments(&remaining_objects))
+    }
+
+    /// Removes and returns the segments of all shards that `remaining_objects` lacks.
+    fn remove_new_segments(&self, remaining_objects: &Objects) -> Objects {
+        let mut segments = self.workload.cluster.store.list_objects();
         segments.retain(|path, _| path.contains("/wal/") && !remaining_objects.contains_key(path));
         self.remove_objects(&segments);
-        Ok(segments)
+        segments
     }
 
     fn remove_objects(&self, objects: &Objects) {
@@ -143,6 +149,205 @@ fn lagging_standby_checks_its_log_against_the_other_shards() {
         fixture.put_objects(lost_segments);
         fixture.confirm_repair();
         Ok(())
+    });
+}
+
+/// Runs `scenario` on two nodes that flush only on request.
+fn run_without_standbys(shard_count: u32, scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync) {
+    let topology = Topology {
+        node_count: 2,
+        shard_count,
+        standby_count: 0,
+    };
+    let mut config = create_node_config();
+    config.freeze_interval = 3600 * SECOND;
+    run_directed_with_config(4, topology, &config, scenario);
+}
+
+#[test]
+fn standby_discards_batches_that_the_sealed_log_lacks() {
+    for takes_over in [false, true] {
+        run_with_shards(4, 1, async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let (owner, standby) = (fixture.owner.process.machine, fixture.other_machines[0]);
+            let standby = cluster.find_node(standby).context("no standby runs")?;
+            sleep(SECOND).await;
+            let remaining_objects = cluster.store.list_objects();
+            fixture.write_batches().await?;
+            fixture.workload.history.lock().remove_last_responses(30);
+            standby.process.pause_process(40 * SECOND);
+            cluster.kill_node(owner);
+            fixture.remove_new_segments(&remaining_objects);
+            cluster.clear_cache(owner);
+            cluster.start_node(owner);
+            sleep(25 * SECOND).await;
+            let gateway = cluster.find_node(owner).context("no owner runs")?;
+            for _ in 0..10 {
+                ensure!(
+                    fixture.workload.send_write(&gateway).await,
+                    "a write failed"
+                );
+            }
+            if takes_over {
+                cluster.kill_node(owner);
+            }
+            sleep(40 * SECOND).await;
+            if takes_over {
+                cluster.start_node(owner);
+            }
+            cluster.wait_until_green().await?;
+            for _ in 0..10 {
+                ensure!(fixture.workload.send_read(&standby).await, "a read failed");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn cache_proves_the_loss_after_an_interrupted_takeover() {
+    for fault in [StoreFault::EmptyListing, StoreFault::Fail] {
+        run_with_shards(4, 1, async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let lost_segments = fixture.lose_writes(10).await?;
+            cluster.store.add_rule(25 * SECOND, move |request| {
+                let is_log_listing =
+                    request.method == Method::List && request.object_kind == ObjectKind::Segment;
+                is_log_listing.then_some(fault)
+            });
+            fixture.start_nodes_with_caches();
+            sleep(24 * SECOND).await;
+            fixture.stop_nodes().await;
+            fixture.start_nodes_with_caches();
+            sleep(25 * SECOND).await;
+            fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+            fixture.put_objects(lost_segments);
+            fixture.confirm_repair();
+            cluster.wait_until_green().await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn standby_proves_the_loss_of_overlapping_batches() {
+    for restarts_standby in [false, true] {
+        run_with_shards(8, 2, async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let (owner, standby) = (fixture.owner.process.machine, fixture.other_machines[0]);
+            sleep(SECOND).await;
+            // No batch that spans both shards is decided before shard 0 has logged the last one.
+            cluster.store.add_rule(SECOND / 2, move |request| {
+                (request.machine == standby && request.object_kind == ObjectKind::Segment)
+                    .then_some(StoreFault::Hold)
+            });
+            let send_writes =
+                || (0..5).for_each(|_| drop(fixture.workload.send_write(&fixture.owner)));
+            send_writes();
+            sleep(SECOND / 4).await;
+            let remaining_objects = cluster.store.list_objects();
+            send_writes();
+            sleep(2 * SECOND).await;
+            fixture.workload.history.lock().remove_last_responses(10);
+            cluster.kill_node(owner);
+            let mut remaining_segments = fixture.list_shard_objects("wal/");
+            remaining_segments.retain(|path, _| remaining_objects.contains_key(path));
+            let lost_segments = if restarts_standby {
+                cluster.kill_node(standby);
+                cluster.start_node(standby);
+                fixture.remove_new_segments(&remaining_objects)
+            } else {
+                fixture.truncate_log(&remaining_segments)
+            };
+            sleep(25 * SECOND).await;
+            fixture.check_red_reason("/0/wal/").await?;
+            fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+            fixture.put_objects(lost_segments);
+            fixture.confirm_repair();
+            cluster.start_node(owner);
+            cluster.wait_until_green().await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn open_standby_discards_lost_batches_once_the_loss_is_accepted() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        fixture.write_batches().await?;
+        fixture.workload.history.lock().remove_last_responses(30);
+        cluster.kill_node(fixture.owner.process.machine);
+        fixture.remove_new_segments(&remaining_objects);
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        fixture.confirm_repair();
+        sleep(10 * SECOND).await;
+        fixture.write_batches().await
+    });
+}
+
+#[test]
+fn cache_of_another_node_proves_the_loss_of_a_log_end() {
+    run_without_standbys(1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let lost_segments = fixture.lose_writes(10).await?;
+        // The other node is assigned the shard, and reads its log only after the former owner has joined.
+        cluster.store.add_rule(25 * SECOND, |request| {
+            (request.method == Method::Get && request.object_kind == ObjectKind::Manifest)
+                .then_some(StoreFault::NotFound)
+        });
+        cluster.start_node(fixture.other_machines[0]);
+        sleep(20 * SECOND).await;
+        cluster.start_node(fixture.owner.process.machine);
+        sleep(20 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        fixture.put_objects(lost_segments);
+        fixture.confirm_repair();
+        cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn no_shard_seals_its_log_during_the_repair_of_another() {
+    run_without_standbys(2, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let lost_segments = fixture.lose_writes(10).await?;
+        // Its cache has a position of shard 0 only.
+        cluster.start_node(fixture.owner.process.machine);
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        // Otherwise the operator accepts the loss.
+        if fixture.seed > 0 {
+            fixture.put_objects(lost_segments);
+        }
+        fixture.confirm_repair();
+        sleep(40 * SECOND).await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn shard_replays_no_batch_that_another_was_sealed_without() {
+    run_without_standbys(3, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let late_segments = fixture.lose_writes(10).await?;
+        // Nothing proves the loss, and only shard 0 is taken over after the segments are back.
+        let manifest = fixture.replace_shard_objects("manifest", Objects::new());
+        for _ in 0..2 {
+            fixture.start_nodes();
+            sleep(25 * SECOND).await;
+            fixture.stop_nodes().await;
+        }
+        fixture.put_objects(late_segments.clone());
+        fixture.put_objects(manifest);
+        fixture.start_nodes();
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason("was sealed without").await?;
+        fixture.stop_nodes().await;
+        fixture.remove_objects(&late_segments);
+        fixture.start_nodes();
+        cluster.wait_until_green().await.map(drop)
     });
 }
 

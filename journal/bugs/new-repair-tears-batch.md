@@ -1,0 +1,16 @@
+# A repair restored only one shard's part of a batch
+
+**Found by** the replay tester. Two logs lost their ends, and the claimant could prove that for only one. The other was sealed at once. After a complete repair, searches saw 9 of the 20 rows of one bulk.
+
+**Cause.** A repair marker held back only its own shard, and no shard checked whether another had been sealed without a batch that it commits.
+
+**Fix** (`replica/log_check.rs`, `replica/log_positions.rs`). Unless its replica is in sync, a claimant:
+1. asks all members for their cached positions of the index's logs, and continues after 250 ms without those that do not reply;
+2. waits while another shard has a repair marker, or a log that ends before such a position. It checks its own log first, so no two shards wait for each other;
+3. refuses a log that commits a batch above another shard's `sealed_timestamps`. That happens if nothing proved the loss and the segments returned between two shards' takeovers. The reason names the first segment to delete.
+
+**A rejected idea.** The other shard's last prepare cannot stand for `sealed_timestamps`, because its new owner soon logs a freeze.
+
+**Tests.** `cache_of_another_node_proves_the_loss_of_a_log_end`, `no_shard_seals_its_log_during_the_repair_of_another` and `shard_replays_no_batch_that_another_was_sealed_without` failed before. The tester's script finds all 20 rows, with either cache.
+
+**Cost.** Such a takeover takes one more round trip, or 250 ms while a member is down. A repair holds back such takeovers in the whole index. Every node that is asked keeps a position file per shard.
