@@ -15,7 +15,7 @@ In the model without clocks, any node may now replace a sole voter at any moment
 **Tests.** `replaced_sole_voter_with_a_stopped_clock_answers_no_stale_read` checks the returned rows, and had stale ones before.
 `one_get_confirms_a_thousand_reads_of_a_sole_voter` failed with the old window. The random clock stops no longer spare a sole voter. The script has 0 stale reads of 32.
 
-**Cost.** A coordinator without another voter answers no search in a store outage (before: for 3.5 s), or while GETs take over 1 s.
+**Cost.** A coordinator without another voter answers no search in a store outage (before: for 3.5 s).
 Measured on one node with a store whose GETs take 10-30 ms, alternately, at a load average of 55 to 130 on 32 cores:
 
 | | Before | With the fix |
@@ -24,3 +24,6 @@ Measured on one node with a store whose GETs take 10-30 ms, alternately, at a lo
 | 15,000 searches/s and 2,000 writes/s on 20,000 rows: GET p50; p99 | 0.6-1.8; 9-14 ms | 35-42; 60-114 ms, none refused |
 | Store GETs per second at that rate | 0 | 89-93 |
 | Single writes, p50 | 60-66 ms | 58-62 ms |
+
+**A later correction.** The election tester showed that GETs of 1.2 s failed every read, with green health. A sole voter now waits up to 10 s for its GET, and spreads the
+overlapping ones. `sole_voter_answers_while_each_get_takes_two_seconds` failed before.

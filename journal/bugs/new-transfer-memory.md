@@ -4,10 +4,13 @@
 
 **Cause.** Export gave every row of a page a cell in every column. Import chose a batch's row count by the encoded size, which counts a dictionary's entry once.
 
-**Fix.** Export converts a page in parts of 2^20 cells. Import also reads each dictionary, and assumes that every value is its longest entry.
+**Fix.** Export converts a page in parts of 2^18 cells. Import also reads each dictionary, and assumes that every value is its longest entry.
 The size statistics alone were rejected: older writers omit them, and a mean hides a run of long values.
 The first version looked at the page header before reading it, and the mutation test showed that `peek_next_page` panics on a damaged one.
 
 **Test.** `tests/parquet/check_memory.py`, whose two commands took 1,064 and 1,401 MiB before the fix, against its limit of 512.
 
 **Cost.** Import reads the first page of each string column twice.
+
+**What remains (open).** The patches tester found that long strings without a dictionary still take about 1 GiB, if a delta encoding or a million short strings hide their size.
+The footer does not show it, and the reader's batch size is fixed. No fix was tried. `test_import_memory_does_not_follow_delta_encoded_strings` shows it.

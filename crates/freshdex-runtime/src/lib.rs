@@ -46,10 +46,12 @@ pub enum Executor {
 }
 
 /// The threads that run a CPU-bound or blocking job, in descending priority.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Pool {
     /// Applies committed batches, which acknowledgements wait for.
     Apply,
+    /// Merges mappings, and encodes and decodes large catalogs. Writes and failovers can wait for these.
+    Catalog,
     /// Runs the short queries that may wait for the disk. Its thread count is the disk's queue depth, not the core count.
     DiskRead,
     /// Runs the queries that are too long for an executor, within a time slice.

@@ -110,7 +110,7 @@ impl Environment for SimulatedEnvironment {
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         let delay_limit_ms = match pool {
-            Pool::Apply | Pool::DiskRead | Pool::Query => 3,
+            Pool::Apply | Pool::Catalog | Pool::DiskRead | Pool::Query => 3,
             Pool::UrgentFlush | Pool::Deallocation | Pool::Flush | Pool::Scan => 50,
             Pool::Merge => 400,
         };

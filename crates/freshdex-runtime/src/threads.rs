@@ -52,6 +52,7 @@ impl Threads {
             std::iter::repeat_n(executors[Executor::Request as usize], core_count);
         let pools = [
             ("apply", core_count, 0),
+            ("catalog", 2, 0),
             ("disk-read", core_count.max(8) * 4, 4),
             ("query", half_count, 4),
             ("urgent-flush", half_count, 4),

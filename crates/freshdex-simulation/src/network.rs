@@ -69,6 +69,9 @@ pub(crate) const MESSAGE_TYPES: [&str; 20] = [
     "Reply",
 ];
 
+/// No random fault selects it, because the random workloads have no large reply.
+const REPLY_PART_TYPE: &str = "ReplyPart";
+
 struct LinkRule {
     senders: Vec<usize>,
     receivers: Vec<usize>,
@@ -195,7 +198,8 @@ impl SimulatedNetwork {
         duration: Duration,
     ) {
         assert!(
-            message_type.is_none_or(|name| MESSAGE_TYPES.contains(&name)),
+            message_type
+                .is_none_or(|name| MESSAGE_TYPES.contains(&name) || name == REPLY_PART_TYPE),
             "unknown message_type {message_type:?}"
         );
         let effect = FaultEffect::default();

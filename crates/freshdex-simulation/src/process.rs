@@ -29,6 +29,7 @@ pub struct Process {
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
     flush_delay: Mutex<Duration>,
+    pool_delay: Mutex<Option<(Pool, Duration)>>,
     delayed_job_count: Mutex<u64>,
     clock_error: Arc<Mutex<ClockError>>,
 }
@@ -59,6 +60,7 @@ impl Process {
             panics_in_next_query: false.into(),
             job_start_time: Instant::now().into(),
             flush_delay: Mutex::default(),
+            pool_delay: Mutex::default(),
             delayed_job_count: Mutex::new(0),
             clock_error: Arc::default(),
         };
@@ -120,6 +122,11 @@ impl Process {
     /// Delays each later job of the flush pools, as a slow cache disk does.
     pub fn set_flush_delay(&self, delay: Duration) {
         *self.flush_delay.lock() = delay;
+    }
+
+    /// Delays each later job of `pool`, as a long queue does.
+    pub fn set_pool_delay(&self, pool: Pool, delay: Duration) {
+        *self.pool_delay.lock() = Some((pool, delay));
     }
 
     /// Returns how many jobs [`Self::block_jobs`] has delayed.
@@ -200,6 +207,11 @@ impl Environment for Process {
         let mut start_time = *self.job_start_time.lock();
         if matches!(pool, Pool::Flush | Pool::UrgentFlush) {
             start_time = start_time.max(Instant::now() + *self.flush_delay.lock());
+        }
+        if let Some((delayed_pool, delay)) = *self.pool_delay.lock()
+            && delayed_pool == pool
+        {
+            start_time = start_time.max(Instant::now() + delay);
         }
         if start_time <= Instant::now() {
             return self.environment.spawn_job(pool, job);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::service::{Health, Index, IndexId, MemberList};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
-use freshdex_runtime::Time;
+use freshdex_runtime::{Pool, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -67,6 +67,7 @@ pub(crate) enum AdministrationReply {
 
 impl Request for Administration {
     const KIND: RequestKind = RequestKind::Administration;
+    const REPLY_POOL: Pool = Pool::Catalog;
     type Reply = AdministrationReply;
     type Server = CoordinatorHost;
 
@@ -251,27 +252,46 @@ impl Coordinator {
         })
     }
 
+    /// Returns whether `current` is known to differ from `earlier` at most in its mapping and its aliases.
+    fn has_same_settings(&self, current: &IndexState, earlier: &Index) -> bool {
+        let version = earlier.definition.version;
+        current.index.definition.version == version
+            || (version >= self.settings_version && !current.is_hidden())
+    }
+
     fn change_definition(
         &mut self,
         context: &Context,
         expected: &Index,
         definition: &IndexDefinition,
     ) -> Result<AdministrationReply> {
-        if self.state.find_definition_version(expected.id) != Some(expected.definition.version) {
+        let current = self
+            .state
+            .indexes
+            .get(&expected.id)
+            .filter(|state| self.has_same_settings(state, expected));
+        let Some(current) = current.map(|state| state.index.definition.clone()) else {
             return Ok(AdministrationReply::Conflict);
-        }
+        };
         self.admit_replicas(Some(&expected.definition), definition)?;
         let shard_count = expected.definition.shard_count;
         if definition.shard_count != shard_count {
             self.start_split(context, expected.id, definition.get_shard_count())?;
         }
+        let mut schema = current.schema.clone();
+        schema.limits = definition.schema.limits;
         let definition = IndexDefinition {
             shard_count,
+            schema,
+            mappings_json: current.mappings_json.clone(),
+            aliases: current.aliases.clone(),
+            version: current.version,
             ..definition.clone()
         };
-        if definition != *expected.definition {
+        if definition != *current {
             self.replace_definition(expected.id, definition);
         }
+        self.settings_version = self.state.catalog_version;
         Ok(AdministrationReply::Index(
             self.state.indexes[&expected.id].index.clone(),
         ))

@@ -17,24 +17,25 @@ use super::CoordinatorHost;
 use super::message::ViewRequest;
 use super::renewal::LeaseRenewal;
 use super::store_task::StoreTask;
-use super::view::{UNANSWERED_REQUEST_INTERVAL, VIEW_TIMEOUT};
+use super::view::{SOLE_VOTER_VIEW_TIMEOUT, UNANSWERED_REQUEST_INTERVAL, VIEW_TIMEOUT};
 use crate::catalog::{LEASE_PATH, LeaseRecord, NodeId};
 use crate::rpc::Context;
 
 /// The lease record is read once a request has waited this long for the voters.
 const STORE_READ_DELAY: Duration = Duration::from_millis(20);
 
-/// The GETs overlap, so that a request does not first wait for the end of an earlier one.
+/// The GETs overlap, so that a request does not first wait for the end of an earlier one. Slow ones are spread
+/// further, to a fraction of the age of the oldest.
 const STORE_READ_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_STORE_READ_COUNT: usize = 8;
+const STORE_READ_AGE_FRACTION: f64 = 0.2;
 
 #[derive(Default)]
 pub(super) struct Confirmation {
-    /// In the order of arrival, and no older than [`VIEW_TIMEOUT`].
+    /// In the order of arrival, and no older than the timeout of a view.
     pending_requests: VecDeque<PendingRequest>,
     /// A round is identified by its start time, which [`LeaseRenewal::start_round`] makes unique.
     confirmed_round: Time,
-    /// The GETs in flight, in the order of their rounds, and no older than [`VIEW_TIMEOUT`].
+    /// The GETs in flight, in the order of their rounds, and no older than the timeout of a view.
     store_reads: Vec<StoreRead>,
 }
 
@@ -76,7 +77,11 @@ impl Confirmation {
         renewal: &mut LeaseRenewal,
         mut answer_request: impl FnMut(&Context, NodeId, &ViewRequest),
     ) {
-        self.collect_store_reads(context, renewal);
+        let timeout = match renewal.find_granted_round() {
+            Some(_) => VIEW_TIMEOUT,
+            None => SOLE_VOTER_VIEW_TIMEOUT,
+        };
+        self.collect_store_reads(context, renewal, timeout);
         let Some(newest) = self.pending_requests.back() else {
             return;
         };
@@ -96,7 +101,7 @@ impl Confirmation {
         while let Some(oldest) = self.pending_requests.front() {
             if oldest.preceding_round < self.confirmed_round {
                 answer_request(context, oldest.from, &oldest.request);
-            } else if context.get_elapsed(oldest.arrival_time) < VIEW_TIMEOUT {
+            } else if context.get_elapsed(oldest.arrival_time) < timeout {
                 if context.poll_deadline(oldest.arrival_time + store_read_delay) {
                     self.poll_store_read(context, host, renewal, preceding_round);
                 }
@@ -106,14 +111,21 @@ impl Confirmation {
         }
     }
 
-    fn collect_store_reads(&mut self, context: &Context, renewal: &LeaseRenewal) {
+    fn collect_store_reads(
+        &mut self,
+        context: &Context,
+        renewal: &LeaseRenewal,
+        timeout: Duration,
+    ) {
         self.store_reads.retain_mut(|read| {
             let record = StoreTask::take_result(&mut read.task).flatten();
             if record.is_some_and(|record| renewal.has_sent_record(&record)) {
                 self.confirmed_round = self.confirmed_round.max(read.round);
             }
-            read.task.is_some() && context.get_elapsed(read.start_time) < VIEW_TIMEOUT
+            read.task.is_some() && context.get_elapsed(read.start_time) < timeout
         });
+        self.store_reads
+            .retain(|read| read.round > self.confirmed_round);
     }
 
     /// Starts a GET, unless one with a later round than `preceding_round` is in flight.
@@ -124,12 +136,13 @@ impl Confirmation {
         renewal: &mut LeaseRenewal,
         preceding_round: Time,
     ) {
-        if let Some(last) = self.store_reads.last()
-            && (last.round > preceding_round
-                || self.store_reads.len() >= MAX_STORE_READ_COUNT
-                || !context.poll_deadline(last.start_time + STORE_READ_INTERVAL))
-        {
-            return;
+        if let Some((oldest, last)) = self.store_reads.first().zip(self.store_reads.last()) {
+            let interval = (last.start_time - oldest.start_time)
+                .mul_f64(STORE_READ_AGE_FRACTION)
+                .clamp(STORE_READ_INTERVAL, VIEW_TIMEOUT / 2);
+            if last.round > preceding_round || !context.poll_deadline(last.start_time + interval) {
+                return;
+            }
         }
         let task = StoreTask::spawn(host, |host| async move {
             let stored = host.control_store.get_record(LEASE_PATH).await;

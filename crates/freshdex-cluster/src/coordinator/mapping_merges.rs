@@ -1,6 +1,6 @@
 //! Merges mappings outside the control loop, which a large one would block for longer than the lease.
 //!
-//! The merges of one index run in their order of arrival. One whose index has changed otherwise meanwhile runs again.
+//! The merges of one index run in their order of arrival. One whose index has been replaced or got other limits meanwhile runs again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -91,7 +91,7 @@ impl Coordinator {
                     for index in indexes? {
                         let change = change.clone();
                         let job = move || merge_definition(&index.definition, &change);
-                        definitions.push(host.runtime.run_job(Pool::Query, job).await?);
+                        definitions.push(host.runtime.run_job(Pool::Catalog, job).await?);
                     }
                     Ok(definitions)
                 }));
@@ -106,9 +106,7 @@ impl Coordinator {
         for mut merge in std::mem::take(&mut self.mapping_merges) {
             let result = StoreTask::take_result(&mut merge.task);
             has_result |= result.is_some();
-            let is_current = |index: &Index| {
-                self.state.find_definition_version(index.id) == Some(index.definition.version)
-            };
+            let is_current = |index: &Index| self.can_install_mapping(index);
             match result.filter(|_| merge.indexes.iter().all(is_current)) {
                 Some(result) => {
                     let reply = self
@@ -125,12 +123,30 @@ impl Coordinator {
         }
     }
 
+    fn can_install_mapping(&self, input: &Index) -> bool {
+        self.state.indexes.get(&input.id).is_some_and(|state| {
+            let current = &state.index.definition;
+            current.version == input.definition.version
+                || (!state.is_hidden()
+                    && current.schema == input.definition.schema
+                    && current.mappings_json == input.definition.mappings_json)
+        })
+    }
+
     fn install_mappings(&mut self, merge: &MappingMerge, result: MergeResult) -> Result<()> {
         if self.state.change_tokens.contains(&merge.token) {
             return Ok(());
         }
         for (index, definition) in merge.indexes.iter().zip(result?) {
-            if let Some(definition) = definition {
+            if let Some(mut definition) = definition {
+                let current = &self.state.indexes[&index.id].index.definition;
+                if current.version != index.definition.version {
+                    definition = IndexDefinition {
+                        schema: definition.schema,
+                        mappings_json: definition.mappings_json,
+                        ..IndexDefinition::clone(current)
+                    };
+                }
                 self.replace_definition(index.id, definition);
             }
         }

@@ -111,6 +111,8 @@ pub(crate) struct Coordinator {
     confirmation: Confirmation,
     publisher: Publisher,
     result_relay: ResultRelay,
+    /// No later catalog version has changed a setting.
+    settings_version: u64,
     mapping_merges: Vec<MappingMerge>,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
@@ -200,6 +202,7 @@ impl Coordinator {
             confirmation: Confirmation::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
+            settings_version: state.catalog_version,
             mapping_merges: Vec::new(),
             deferred_replies: Vec::new(),
             split_timers: SplitTimers::new(),

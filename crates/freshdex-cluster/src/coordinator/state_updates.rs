@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
-use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_runtime::{Executor, Time};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::administration::{Administration, AdministrationReply};
-use super::{CoordinationMessage, CoordinatorEvent, CoordinatorHost};
-use crate::catalog::{ClusterState, IndexState, NodeId, Placement, Split};
+use super::store_task::StoreTask;
+use super::{CoordinationMessage, CoordinatorHost};
+use crate::catalog::{ClusterState, IndexState, NodeId, Placement, Split, load_state};
 use crate::rpc::{Alternative, Context};
+
+/// After it, a node that cannot reach the store asks the coordinator again.
+const STORE_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Larger definitions are sent only on request.
 const MAX_ANNOUNCED_BYTES: usize = 1 << 20;
@@ -64,7 +68,7 @@ impl StateUpdate {
 /// Completes the updates that a node receives.
 pub(crate) struct StateReceiver {
     host: Arc<CoordinatorHost>,
-    request: Option<(TaskHandle, oneshot::Receiver<Box<StateUpdate>>)>,
+    request: Option<StoreTask<Option<Arc<ClusterState>>>>,
 }
 
 impl StateReceiver {
@@ -75,7 +79,8 @@ impl StateReceiver {
         }
     }
 
-    /// Returns the state of `update`, or asks its sender for the parts that this node lacks.
+    /// Returns the state of `update`, or asks its sender for the parts that this node lacks. If that call fails, as
+    /// it does on a slow link, the state is read from the store.
     pub(crate) fn receive_update(
         &mut self,
         context: &Context,
@@ -85,27 +90,40 @@ impl StateReceiver {
         let known_revision = context.state.revision;
         let state = update.complete_state(&context.state);
         if state.is_none() && known_revision < update.state.revision && self.request.is_none() {
-            let (host, endpoint) = (self.host.clone(), context.endpoint.clone());
-            let (sender, receiver) = oneshot::channel();
-            let task = context.runtime.spawn(Executor::Request, async move {
-                let request = Administration::GetStateUpdate { known_revision };
-                let call = endpoint.call_node(&host, from, request, Alternative::None);
-                if let Ok(AdministrationReply::StateUpdate(update)) = call.await {
-                    drop(sender.send(update));
-                    host.send_event(CoordinatorEvent::Wake);
+            let (known, endpoint) = (context.state.clone(), context.endpoint.clone());
+            let versions = context.config.get_supported_versions();
+            self.request = Some(StoreTask::spawn(&self.host, |host| async move {
+                let (request, server) = (
+                    Administration::GetStateUpdate { known_revision },
+                    host.clone(),
+                );
+                let (call, reply) = async move {
+                    endpoint
+                        .call_node(&server, from, request, Alternative::None)
+                        .await
                 }
-            });
-            self.request = Some((task, receiver));
+                .remote_handle();
+                let _call = host.runtime.spawn(Executor::Request, call);
+                match reply.await {
+                    Ok(AdministrationReply::StateUpdate(update)) => {
+                        update.complete_state(&known).map(Arc::new)
+                    }
+                    _ => {
+                        let read = load_state(&host.control_store, &known, versions);
+                        let result = host
+                            .runtime
+                            .run_with_timeout(STORE_READ_TIMEOUT, read)
+                            .await?;
+                        Some(result.ok()??.state)
+                    }
+                }
+            }));
         }
         state
     }
 
-    pub(crate) fn take_requested_state(&mut self, context: &Context) -> Option<ClusterState> {
-        let result = self.request.as_mut()?.1.try_recv();
-        if !matches!(result, Err(TryRecvError::Empty)) {
-            self.request = None;
-        }
-        result.ok()?.complete_state(&context.state)
+    pub(crate) fn take_requested_state(&mut self) -> Option<Arc<ClusterState>> {
+        StoreTask::take_result(&mut self.request)?
     }
 }
 

@@ -21,11 +21,14 @@ use crate::catalog::NodeId;
 /// How long one attempt of a query waits for a view.
 pub(crate) const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Replaces it where only the store can confirm a view, so that another attempt would be no faster.
+pub(crate) const SOLE_VOTER_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The least time between two requests for a view, or two heartbeats that confirm some, unless the first is answered.
 pub(super) const UNANSWERED_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Covers [`VIEW_TIMEOUT`] at one request per [`UNANSWERED_REQUEST_INTERVAL`].
-const MAX_UNANSWERED_REQUEST_COUNT: usize = 1024;
+/// Covers [`SOLE_VOTER_VIEW_TIMEOUT`] at one request per [`UNANSWERED_REQUEST_INTERVAL`].
+const MAX_UNANSWERED_REQUEST_COUNT: usize = 8192;
 
 /// The term, and a counter within it.
 pub(crate) type RoutingRevision = (u64, u64);

@@ -15,7 +15,7 @@ use freshdex_runtime::Time;
 
 use super::Gateway;
 use crate::catalog::ClusterState;
-use crate::coordinator::view::{VIEW_TIMEOUT, View};
+use crate::coordinator::view::{SOLE_VOTER_VIEW_TIMEOUT, VIEW_TIMEOUT, View};
 use crate::metrics::{Counter, Stage};
 
 /// A request for a view is repeated at this interval, in case a message was lost.
@@ -92,7 +92,14 @@ impl Gateway {
                 return Ok(view);
             }
             let now = self.runtime.get_lease_time();
-            if now >= arrival_time + VIEW_TIMEOUT {
+            let timeout =
+                match views.is_coordinator() && self.endpoint.state.load().members.len() == 1 {
+                    true => SOLE_VOTER_VIEW_TIMEOUT
+                        .min(self.config.query_timeout)
+                        .max(VIEW_TIMEOUT),
+                    false => VIEW_TIMEOUT,
+                };
+            if now >= arrival_time + timeout {
                 return Err(self.coordinator.explain_outage());
             }
             if now >= retry_time {

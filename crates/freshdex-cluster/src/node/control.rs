@@ -128,8 +128,8 @@ impl ControlLoop {
     }
 
     fn poll_components(&mut self) -> Result<()> {
-        if let Some(state) = self.state_receiver.take_requested_state(&self.context) {
-            self.adopt_state(Arc::new(state));
+        if let Some(state) = self.state_receiver.take_requested_state() {
+            self.adopt_state(state);
         }
         let Context { state, config, .. } = &self.context;
         // The version can rise while this node is not a member.

@@ -44,6 +44,8 @@ pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
     const KIND: RequestKind;
     /// Whether the handler may be cancelled at any point.
     const IS_READ_ONLY: bool = false;
+    /// Encodes and decodes a large reply.
+    const REPLY_POOL: Pool = Pool::Query;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// The part of a node that answers.
     type Server: Send + Sync + 'static;
@@ -122,7 +124,7 @@ impl<R: Request> Call<'_, R> {
             Ok(ReplyBody::Whole(body)) => body.decode_value(),
             Ok(ReplyBody::Parts(parts)) => {
                 let decode = move || Body::Encoded(parts.concat().into()).decode_value();
-                runtime.run_job(Pool::Query, decode).await
+                runtime.run_job(R::REPLY_POOL, decode).await
             }
             Err(_) => Err(Error::unavailable("a message between nodes was lost")),
         };
@@ -321,6 +323,7 @@ impl Endpoint {
         to: CallRoute,
         call_id: u64,
         lane: Lane,
+        pool: Pool,
         reply: impl BodyValue,
     ) {
         let encode = move || {
@@ -328,7 +331,7 @@ impl Endpoint {
             reply.encode_value(&mut encoded);
             Bytes::from(encoded)
         };
-        let mut remainder = self.runtime.run_job(Pool::Query, encode).await;
+        let mut remainder = self.runtime.run_job(pool, encode).await;
         while !remainder.is_empty() {
             let part = remainder.split_to(remainder.len().min(REPLY_PART_BYTES));
             let is_last = remainder.is_empty();
@@ -437,7 +440,7 @@ impl Endpoint {
             };
             if reply.as_ref().map_or(0, R::estimate_reply_bytes) > REPLY_PART_BYTES {
                 endpoint
-                    .send_reply_in_parts(from, call_id, lane, reply)
+                    .send_reply_in_parts(from, call_id, lane, R::REPLY_POOL, reply)
                     .await;
             } else {
                 endpoint.send_call_message(from, Header::Reply { call_id, lane }, reply);

@@ -301,7 +301,15 @@ fn mapping_and_alias_changes_do_not_wait_for_a_split() {
         });
         drop(workload.update_settings(gateway, &json!({"number_of_shards": 2})));
         // The children load for 1 s, and then wait for the last manifest of their parent.
-        sleep([SECOND / 4, SECOND][fixture.seed as usize % 2]).await;
+        let write = timeout(SECOND, async {
+            sleep(SECOND / 5).await;
+            workload.send_write(gateway).await
+        });
+        let delay = sleep([SECOND / 4, SECOND][fixture.seed as usize % 2]);
+        ensure!(
+            tokio::join!(write, delay).0 == Ok(true),
+            "the split delays a plain write"
+        );
         let index_name = &workload.index.definition.name;
         let change = CatalogChange::MergeMappings {
             index_names: vec![index_name.clone()],

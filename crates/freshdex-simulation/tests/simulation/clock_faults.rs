@@ -363,3 +363,23 @@ fn one_get_confirms_a_thousand_reads_of_a_sole_voter() {
         Ok(())
     });
 }
+
+#[test]
+fn sole_voter_answers_while_each_get_takes_two_seconds() {
+    run_directed(2, create_replicated_topology(1), async |fixture| {
+        let workload = &fixture.workload;
+        workload.cluster.store.add_rule(6 * SECOND, |request| {
+            (request.method == Method::Get).then_some(StoreFault::DelayReply(2 * SECOND))
+        });
+        let read_later = async |number: u32| {
+            sleep(number * 20 * MILLISECOND).await;
+            timeout(2500 * MILLISECOND, workload.send_read(&fixture.owner)).await == Ok(true)
+        };
+        let results = join_all((0..150).map(read_later)).await;
+        ensure!(
+            !results.contains(&false),
+            "a read failed or waited for a second GET"
+        );
+        Ok(())
+    });
+}

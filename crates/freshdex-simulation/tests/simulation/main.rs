@@ -3,6 +3,7 @@
 mod availability;
 mod blocked_owners;
 mod cache_cleanup;
+mod catalog_progress;
 mod catalog_versions;
 mod clock_faults;
 mod cluster_state;

@@ -20,7 +20,7 @@ use crate::arrow_json::{JsonEncoder, write_member_name};
 use crate::export_format::{KEY_COLUMN, SOURCE_COLUMN, VERSION_COLUMN};
 
 /// A column has a cell for each row, also for one without a value.
-const MAX_BATCH_CELL_COUNT: usize = 1 << 20;
+const MAX_BATCH_CELL_COUNT: usize = 1 << 18;
 
 /// What decides the columns of an export.
 pub struct PageConverter {

@@ -186,7 +186,7 @@ impl Store {
     ) -> T {
         const MAX_INLINE_BYTES: usize = 1 << 20;
         match size_bytes > MAX_INLINE_BYTES {
-            true => self.runtime.run_job(Pool::Query, codec).await,
+            true => self.runtime.run_job(Pool::Catalog, codec).await,
             false => codec(),
         }
     }

@@ -1,0 +1,99 @@
+//! Changes of the catalog finish beside other changes, queued searches and failing calls.
+
+use anyhow::{Context, Result};
+use freshdex_core::catalog::CatalogChange;
+use freshdex_runtime::Pool;
+use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::network::LinkFault;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::catalog_versions::{TOPOLOGY, create_indexes, find_coordinator, move_alias};
+use crate::{Fixture, SECOND, run_directed};
+
+/// Makes the mapping so large that the nodes must request it.
+async fn extend_mapping(gateway: &NodeHandle, index_name: &str) -> Result<()> {
+    let change = CatalogChange::MergeMappings {
+        index_names: vec![index_name.to_owned()],
+        mappings_json: json!({"_meta": {"notes": "x".repeat(400_000)}}).to_string(),
+    };
+    let call = gateway.call_node(|node| async move { node.change_catalog(change).await });
+    let reply = timeout(8 * SECOND, call)
+        .await
+        .context("the mapping change does not finish")?;
+    Ok(reply.context("the node is running")??)
+}
+
+/// Runs `change` while an alias keeps moving to and from the workload's index.
+async fn run_beside_alias_changes(
+    fixture: &Fixture,
+    change: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    create_indexes(&fixture.workload.cluster).await?;
+    let repeat_move = async |index_name: &str| -> Result<()> {
+        loop {
+            move_alias(&fixture.owner, index_name).await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = repeat_move(&fixture.workload.index.definition.name) => result,
+        result = repeat_move("old") => result,
+        result = change => result,
+    }
+}
+
+#[test]
+fn slow_mapping_merge_finishes_beside_alias_changes() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let coordinator = find_coordinator(&fixture.workload.cluster)?;
+        coordinator
+            .process
+            .set_pool_delay(Pool::Catalog, SECOND / 2);
+        let change = extend_mapping(&coordinator, &fixture.workload.index.definition.name);
+        run_beside_alias_changes(fixture, change).await
+    });
+}
+
+#[test]
+fn settings_change_finishes_beside_alias_changes() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        run_beside_alias_changes(fixture, async {
+            let update = fixture
+                .workload
+                .update_settings(&fixture.owner, &json!({"number_of_replicas": 2}));
+            let reply = timeout(2 * SECOND, update)
+                .await
+                .context("the settings change does not finish")?;
+            reply.context("the node is running")??;
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn mapping_change_does_not_wait_for_queued_searches() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        for node in fixture.workload.cluster.list_gateways() {
+            node.process.set_pool_delay(Pool::Query, 20 * SECOND);
+        }
+        extend_mapping(&fixture.owner, &fixture.workload.index.definition.name).await
+    });
+}
+
+#[test]
+fn node_that_receives_no_large_reply_reads_the_catalog_from_the_store() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        cluster.network.add_selective_fault(
+            &machines,
+            &machines,
+            Some("ReplyPart"),
+            LinkFault::Lose(1.0),
+            10 * SECOND,
+        );
+        extend_mapping(&fixture.owner, &fixture.workload.index.definition.name).await
+    });
+}
