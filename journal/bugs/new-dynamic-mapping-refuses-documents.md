@@ -7,10 +7,10 @@
 | A dynamic template copies to an unmapped field | Only mapped targets were accepted | Fixed: the copied value maps the target in the same change, and a copy of a field to itself is dropped |
 | It has two unmapped targets and matches them too (the pages tester) | Each target copies to the other, and a copy needed a mapped target | Fixed: the copies of a document's new fields are added after all of them (`new_copy_targets_can_copy_to_each_other`). A `dd3df4c` coordinator cannot add such fields |
 | Its target stays unmapped: under `dynamic: false`, or as the target of a new target, such as `{name}_all` for all strings (the pages tester) | A schema cannot hold a copy to a field that does not exist | Open. Dropping the copy would silently omit values once the target is mapped, and keeping it needs a new stored part of the schema. Neither was implemented (`known_issue_dynamic_template_cannot_name_a_copy_target_that_stays_unmapped`) |
-| It is the first to copy to a mapped top-level field other than `text` | Rows may store that field only in its column, so a second source would alter their `_source` | Open. It needs a stored mark on the field from its creation on. No fix has been tried |
-| A new key ends with a dot | OpenSearch indexes it without the dot | Open. Patches, scripts and replays would have to follow one more spelling of a field. No fix has been tried |
+| It is the first to copy to a mapped top-level field other than `text` | Rows may store that field only in its column, so a second source would alter their `_source` | Fixed if the template exists when the field is mapped: a reserved member is its second source from then on, which `dd3df4c` lays out by its existing rule (`dynamic_template_copies_to_a_top_level_field_that_has_rows`). Open for a field that precedes the template or this release, or that a template names through `{name}`: its rows would have to be rewritten |
+| A new key ends with a dot | OpenSearch indexes it without the dot | Open. Patches, scripts and replays would have to follow one more spelling of a field. Dropping the dot in the gateway would alter `_source`. No fix has been implemented |
 
 **Tests.** `list_copy_target_requests` of the differential test, `known_issue_new_key_with_a_trailing_dot_is_refused` and
-`known_issue_dynamic_template_cannot_copy_to_a_mapped_top_level_keyword`.
+`known_issue_dynamic_template_cannot_copy_to_an_older_top_level_keyword`.
 
-**Cost.** None.
+**Cost.** The own values of such a target are stored beside its column, as those of any other `copy_to` target.

@@ -294,7 +294,7 @@ fn new_copy_target_truncates_no_fraction_of_its_document() {
 
 #[test]
 fn new_copy_targets_can_copy_to_each_other() {
-    let rule = json!({"mapping": {"type": "keyword", "copy_to": ["all", "suggest"]}});
+    let rule = json!({"mapping": {"type": "text", "copy_to": ["all", "suggest"]}});
     let definition =
         create_definition(json!({"mappings": {"dynamic_templates": [{"strings": rule}]}}));
     let new_fields = detect_fields(&definition, json!({"color": "red"}));
@@ -309,8 +309,14 @@ fn new_copy_targets_can_copy_to_each_other() {
     );
 }
 
+/// `mappings` is merged into an index that has the keyword `all`.
 fn assert_document_is_mapped(mappings: Value, document: &str) {
-    let mut schema = create_definition(json!({"mappings": mappings})).schema;
+    let definition =
+        create_definition(json!({"mappings": {"properties": {"all": {"type": "keyword"}}}}));
+    let mut schema = definition
+        .merge_mappings(&mappings.to_string())
+        .unwrap()
+        .schema;
     let document = JsonValue::parse_text(document).unwrap();
     let result = schema.apply_change(|schema| schema.add_fields_of(&document, &mut Vec::new()));
     assert!(result.is_ok(), "known issue: {result:?}");
@@ -324,9 +330,9 @@ fn known_issue_new_key_with_a_trailing_dot_is_refused() {
 
 #[test]
 #[should_panic(expected = "known issue: ")]
-fn known_issue_dynamic_template_cannot_copy_to_a_mapped_top_level_keyword() {
+fn known_issue_dynamic_template_cannot_copy_to_an_older_top_level_keyword() {
     let rule = json!({"mapping": {"type": "keyword", "copy_to": "all"}});
-    let mappings = json!({"dynamic_templates": [{"strings": rule}], "properties": {"all": {"type": "keyword"}}});
+    let mappings = json!({"dynamic_templates": [{"strings": rule}]});
     assert_document_is_mapped(mappings, r#"{"color":"red"}"#);
 }
 

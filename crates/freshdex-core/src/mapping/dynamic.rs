@@ -1,5 +1,6 @@
 //! Chooses the mapping of a new field from its first value: type detection and `dynamic_templates`.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
@@ -217,6 +218,20 @@ impl DynamicRules {
             format.map_or(DetectedType::String, |_| DetectedType::Date),
             format,
         )
+    }
+
+    /// Returns the `copy_to` targets of all templates.
+    pub(super) fn list_copy_targets(&self) -> BTreeSet<String> {
+        let get_name = |target: &JsonValue<'_>| target.get_scalar_text().map(str::to_owned);
+        (self.templates.iter())
+            .filter(|template| template.mapping_json.contains("copy_to"))
+            .filter_map(|template| {
+                JsonValue::parse_text(&template.mapping_json)
+                    .ok()?
+                    .remove_member("copy_to")
+            })
+            .flat_map(|targets| Vec::from_iter(targets.list_elements().iter().filter_map(get_name)))
+            .collect()
     }
 
     /// Returns the mapping of the first matching template, with its placeholders replaced.

@@ -13,6 +13,8 @@ use crate::{Error, FieldId, Result, Schema};
 const MAX_PATH_LENGTH: usize = 20;
 const MAX_FIELD_NAME_BYTES: usize = 1024;
 const MAX_INPUT_COUNT: usize = 20_000;
+/// A member that stands for the future sources of the templates' `copy_to` targets. Its name starts with a noncharacter.
+const RESERVED_SOURCE_NAME: &str = "\u{fdd1}copy_to";
 
 /// A leaf and one of its `copy_to` targets.
 pub(super) struct CopyRule {
@@ -71,6 +73,7 @@ impl<'a> SchemaBuilder<'a> {
                 _ => return Err(create_unsupported_error(key, "mappings")),
             }
         }
+        self.reserve_copy_targets();
         self.add_copies()
     }
 
@@ -81,7 +84,40 @@ impl<'a> SchemaBuilder<'a> {
         mapping: &JsonValue<'_>,
     ) -> Result<Vec<CopyRule>> {
         self.add_property(path, mapping)?;
-        Ok(self.copies)
+        let copies = std::mem::take(&mut self.copies);
+        self.reserve_copy_targets();
+        self.add_copies()?;
+        Ok(copies)
+    }
+
+    /// Gives a second source to each new top-level field that a dynamic template copies to, so that no row stores its
+    /// member only in that field's column. See [`Self::check_copy_target`].
+    fn reserve_copy_targets(&mut self) {
+        for target in self.schema.dynamic_rules.list_copy_targets() {
+            if let Some(field_id) = self.schema.find_field(&target)
+                && usize::from(field_id) >= self.old_field_count
+                && self.schema.get_field(field_id).is_attribute()
+                && !target.contains('.')
+            {
+                self.add_member(RESERVED_SOURCE_NAME);
+                self.copies.push(CopyRule {
+                    source: RESERVED_SOURCE_NAME.to_owned(),
+                    target,
+                });
+            }
+        }
+    }
+
+    fn add_member(&mut self, name: &str) {
+        if self.schema.find_member(name).is_none() {
+            let member = Member {
+                name: name.to_owned(),
+                inputs: Vec::new(),
+            };
+            self.schema
+                .member_index
+                .push_entry(&mut self.schema.members, member);
+        }
     }
 
     pub fn add_copy_rules(schema: &'a mut Schema, copies: Vec<CopyRule>) -> Result<()> {
@@ -108,15 +144,7 @@ impl<'a> SchemaBuilder<'a> {
         if path.split('.').any(str::is_empty) || METADATA_FIELDS.contains(&member_name) {
             return Err(create_field_error(path, "has an empty or reserved name"));
         }
-        if self.schema.find_member(member_name).is_none() {
-            let member = Member {
-                name: member_name.to_owned(),
-                inputs: Vec::new(),
-            };
-            self.schema
-                .member_index
-                .push_entry(&mut self.schema.members, member);
-        }
+        self.add_member(member_name);
         for (length, _) in path.match_indices('.') {
             match self.schema.objects.get(&path[..length]) {
                 Some(parent) if !parent.is_enabled => return Ok(()),

@@ -630,3 +630,47 @@ async fn unused_branch_maps_no_field_of_an_object_that_its_bulk_adds() -> Result
     assert!(!mappings.contains("price"), "{mappings}");
     Ok(())
 }
+
+#[tokio::test]
+async fn dynamic_template_copies_to_a_top_level_field_that_has_rows() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for (name, field_type, is_declared, [own_value, copied_value]) in [
+        ("declared", "keyword", true, [json!("sale"), json!("red")]),
+        ("detected", "long", false, [json!(1), json!(2)]),
+    ] {
+        let rule = json!({"match": "*", "mapping": {"type": field_type, "copy_to": "all"}});
+        let mut mappings = json!({"dynamic_templates": [{"copies": rule}]});
+        if is_declared {
+            mappings["properties"] = json!({"all": {"type": field_type}});
+        }
+        let body = json!({"settings": {"number_of_shards": 1}, "mappings": mappings});
+        client
+            .send_request(Method::PUT, &format!("/{name}"), body)
+            .await?;
+        let sources = [
+            json!({"all": own_value}),
+            json!({"color": copied_value}),
+            json!({"all": own_value, "color": copied_value}),
+        ];
+        for (key, source) in sources.iter().enumerate() {
+            client
+                .post_json(&format!("/{name}/_doc/{key}"), source)
+                .await?;
+            client.post_json(&format!("/{name}/_flush"), "").await?;
+        }
+        for (value, keys) in [(own_value, [0, 2]), (copied_value, [1, 2])] {
+            let search = json!({"query": {"term": {"all": value}}, "sort": "_id"});
+            let response = client
+                .post_json(&format!("/{name}/_search"), search)
+                .await?;
+            let hits = response["hits"]["hits"].as_array().unwrap();
+            assert_eq!(
+                Vec::from_iter(hits.iter().map(|hit| &hit["_source"])),
+                keys.map(|key| &sources[key])
+            );
+        }
+    }
+    Ok(())
+}
