@@ -20,6 +20,6 @@ got 404 before, and all got their page afterward. The tests are `first_scroll_id
 `duplicate_of_a_forwarded_request_does_not_move_the_scroll`.
 
 **Third fix.** The pages tester repeated a forwarded request at the paused node itself, which then ran the abandoned call too: 10 of 15 rows.
-A forwarded call cannot be cancelled. From cluster version 3 on, the forwarding node therefore sends it only after the holder has answered a ping, and
+A forwarded call cannot be cancelled. From cluster version 3 on, the forwarding node therefore sends it only after the holder has answered a first call, and
 only if the client is still connected. That costs one round trip. A pause that begins within it is a lost response (ANSWER-18). The test is
 `first_scroll_id_is_forwarded_only_after_its_node_has_answered`.

@@ -1,5 +1,7 @@
 //! The requests that run in the process that holds a context.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,6 +21,8 @@ use crate::error::{ApiError, add_error_header};
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(0);
 
 /// An id of `None` selects all. The calls that close or list contexts answer with a JSON array.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,8 +50,8 @@ pub enum Call {
     },
     /// An idempotent form of [`Self::ReadScroll`] for the first id. It needs cluster version 3.
     ReadNextPage(PageRequest, FirstIdRequest),
-    /// Has no effect. It needs cluster version 3.
-    Ping,
+    /// Returns an id for [`FirstIdRequest`]. It needs cluster version 3.
+    AllocateRequestId,
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -62,7 +66,7 @@ pub async fn call_process(
     let timeout = match call {
         Call::ReadScroll(_)
         | Call::ReadNextPage(..)
-        | Call::Ping
+        | Call::AllocateRequestId
         | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
         _ => Duration::ZERO,
     };
@@ -177,7 +181,7 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
         } => {
             return search_point_in_time(api, id, keep_alive, &url_query, body).await;
         }
-        Call::Ping => Value::Null,
+        Call::AllocateRequestId => json!(NEXT_REQUEST_ID.fetch_add(1, Relaxed)),
         Call::CloseScrolls(id) => format_ids(contexts.scrolls.remove_contexts(id)),
         Call::ClosePointsInTime(id) => format_ids(contexts.points_in_time.remove_contexts(id)),
         Call::ListPointsInTime => list_points_in_time(api),

@@ -4,7 +4,6 @@
 //! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. After the last
 //! page no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -23,9 +22,6 @@ use crate::error::ApiError;
 use crate::handlers::write_search_response;
 use crate::response::Response;
 use crate::search::{ResponseFormat, Search};
-
-/// A scroll recognizes the duplicates of this many requests with its first id.
-const MAX_REMEMBERED_REQUEST_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ScrollId {
@@ -65,7 +61,7 @@ pub struct PageRequest {
 /// One HTTP request with the first id, which a node may forward several times.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct FirstIdRequest {
-    /// Random.
+    /// Allocated in ascending order by the scroll's process.
     pub request_id: u64,
     pub is_connection_reused: bool,
 }
@@ -82,8 +78,8 @@ pub struct ScrollContext {
     /// The size of that page, once it was returned.
     returned_hit_count: Option<usize>,
     has_repeated_first_id: bool,
-    /// The latest one is first.
-    first_id_requests: VecDeque<FirstIdRequest>,
+    /// The latest one.
+    first_id_request: Option<FirstIdRequest>,
     /// Whether the first id has only come on new connections since it returned hits on a reused one.
     has_reconnected: bool,
 }
@@ -114,7 +110,7 @@ impl ScrollContext {
             page_number: 0,
             returned_hit_count: None,
             has_repeated_first_id: false,
-            first_id_requests: VecDeque::new(),
+            first_id_request: None,
             has_reconnected: false,
         })
     }
@@ -143,22 +139,21 @@ impl ScrollContext {
 
     /// Like [`Self::move_to_page`], unless `request` has moved the scroll already.
     fn move_once(&mut self, id: ScrollId, request: FirstIdRequest) -> Result<(), ApiError> {
-        let previous = self.first_id_requests.front();
-        if previous == Some(&request) {
+        let previous = self.first_id_request;
+        if previous == Some(request) {
             return Ok(());
         }
-        if self.first_id_requests.contains(&request) {
-            return Err(ApiError::illegal_argument(
-                "the scroll has served a later request",
-            ));
+        // The client may have given up on a request that was delayed, and would miss its page.
+        if previous.is_some_and(|previous| previous.request_id > request.request_id) {
+            let mut error = ApiError::illegal_argument("the scroll has served a later request");
+            error.status = StatusCode::CONFLICT;
+            return Err(error);
         }
         let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
             && self.returned_hit_count > Some(0);
         self.has_reconnected =
             !request.is_connection_reused && (self.has_reconnected || has_lost_connection);
-        self.first_id_requests.push_front(request);
-        self.first_id_requests
-            .truncate(MAX_REMEMBERED_REQUEST_COUNT);
+        self.first_id_request = Some(request);
         self.move_to_page(id)
     }
 

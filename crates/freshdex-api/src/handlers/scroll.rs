@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use freshdex_core::Error;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::{create_unsupported_error, parse_duration};
@@ -133,24 +134,18 @@ async fn read_next_page(
     let id = page_request.id;
     let process_id = id.context_id.process_id;
     let is_idempotent = service.get_cluster_version() >= ClusterVersion::V3;
-    let origin = FirstIdRequest {
-        request_id: rand::random(),
-        is_connection_reused: request.is_connection_reused,
-    };
-    let call = match is_idempotent {
-        true => Call::ReadNextPage(page_request, origin),
-        false => Call::ReadScroll(page_request),
-    };
+    let mut pending_call = (!is_idempotent).then_some(Call::ReadScroll(page_request));
     let deadline = Instant::now() + HOLDER_RETURN_TIMEOUT;
     // An absent process may still receive an earlier request of the client, which then moves the scroll before this one.
     let mut was_holder_absent = !service.list_process_ids().contains(&process_id);
     loop {
+        let may_have_run = pending_call.is_some();
         let attempt = async {
-            // A forwarded call cannot be cancelled, so a paused process would run it after the client's timeout.
-            if is_idempotent {
-                call_process(request.api, process_id, Call::Ping).await?;
-            }
-            call_process(request.api, process_id, call.clone()).await
+            let call = match pending_call.take() {
+                Some(call) => call,
+                None => create_next_page_call(request, page_request).await?,
+            };
+            call_process(request.api, process_id, pending_call.insert(call).clone()).await
         };
         match attempt.await {
             Err(error)
@@ -161,6 +156,14 @@ async fn read_next_page(
                 was_holder_absent = true;
                 tokio::time::sleep(FORWARDING_RETRY_DELAY).await;
             }
+            // A concurrent request has overtaken this one.
+            Ok(Response {
+                status: StatusCode::CONFLICT,
+                ..
+            }) if !may_have_run => pending_call = None,
+            Err(error) if error.status == StatusCode::CONFLICT && !may_have_run => {
+                pending_call = None
+            }
             Ok(response) if was_holder_absent && may_skip_page(&response, id) => {
                 let reason = "a request that was repeated during the absence of its node may have skipped a page";
                 return Err(id.context_id.create_lost_error(reason).into());
@@ -170,9 +173,30 @@ async fn read_next_page(
     }
 }
 
+/// A forwarded call cannot be cancelled. Waiting for its id keeps it from a paused process, which would run it after the
+/// client's timeout.
+async fn create_next_page_call(
+    request: &Request<'_>,
+    page_request: PageRequest,
+) -> Result<Call, ApiError> {
+    let process_id = page_request.id.context_id.process_id;
+    let reply = call_process(request.api, process_id, Call::AllocateRequestId).await?;
+    let request_id = serde_json::from_slice(&reply.body).map_err(|error| {
+        Error::internal(format!("the request id of a scroll is malformed: {error}"))
+    })?;
+    let origin = FirstIdRequest {
+        request_id,
+        is_connection_reused: request.is_connection_reused,
+    };
+    Ok(Call::ReadNextPage(page_request, origin))
+}
+
 /// Returns whether the client can miss a page after `response`, if an unanswered call has moved the scroll.
 fn may_skip_page(response: &Response, id: ScrollId) -> bool {
-    response.status == StatusCode::TOO_MANY_REQUESTS || is_later_page(response, id)
+    matches!(
+        response.status,
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::CONFLICT
+    ) || is_later_page(response, id)
 }
 
 /// Returns whether `response` is a page after the one that `id` names. `_scroll_id` is the last member of a page.

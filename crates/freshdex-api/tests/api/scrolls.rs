@@ -183,17 +183,38 @@ fn encode_page_reply(page_number: u64) -> Result<bytes::Bytes> {
         .into())
 }
 
-fn encode_ping_reply() -> Result<bytes::Bytes> {
-    Ok(postcard::to_stdvec(&(200u16, "null")).unwrap().into())
+fn encode_id_reply() -> Result<bytes::Bytes> {
+    Ok(postcard::to_stdvec(&(200u16, "1")).unwrap().into())
 }
 
 #[tokio::test]
 async fn first_scroll_id_is_forwarded_only_after_its_node_has_answered() {
     let server = TestServer::start().await;
     server.lock_state().knows_other_process = true;
-    server.lock_state().call_replies = [encode_ping_reply(), encode_page_reply(1)].into();
+    server.lock_state().call_replies = [encode_id_reply(), encode_page_reply(1)].into();
     let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
     assert_eq!(response.expect_json(200)["_scroll_id"], "1:7:2");
+}
+
+#[tokio::test]
+async fn overtaken_scroll_request_gets_a_new_id_unless_it_may_have_run() {
+    let server = TestServer::start().await;
+    server.lock_state().knows_other_process = true;
+    for (has_lost_reply, expected_status) in [(false, 200), (true, 404)] {
+        let conflict = Ok(postcard::to_stdvec(&(409u16, "{}")).unwrap().into());
+        let mut replies = vec![
+            encode_id_reply(),
+            conflict,
+            encode_id_reply(),
+            encode_page_reply(2),
+        ];
+        if has_lost_reply {
+            replies.insert(1, Err(freshdex_core::Error::unavailable("no reply")));
+        }
+        server.lock_state().call_replies = replies.into();
+        let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+        response.expect_json(expected_status);
+    }
 }
 
 #[tokio::test]
@@ -201,7 +222,7 @@ async fn first_scroll_id_skips_no_page_after_an_absence_of_its_node() {
     let server = TestServer::start().await;
     for (page_number, expected_status) in [(1, 200), (2, 404)] {
         server.lock_state().call_replies =
-            [encode_ping_reply(), encode_page_reply(page_number)].into();
+            [encode_id_reply(), encode_page_reply(page_number)].into();
         let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
         response.expect_json(expected_status);
     }
@@ -220,9 +241,10 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
         server.lock_state().cluster_version = Some(cluster_version);
         server.lock_state().call_replies = [Err(error), encode_page_reply(page_number)].into();
         if cluster_version >= ClusterVersion::V3 {
-            let replies = &mut server.lock_state().call_replies;
-            replies.insert(1, encode_ping_reply());
-            replies.push_front(encode_ping_reply());
+            server
+                .lock_state()
+                .call_replies
+                .push_front(encode_id_reply());
         }
         let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
         response.expect_json(expected_status);
@@ -235,7 +257,7 @@ async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
     let (server, request_line) = open_scroll().await;
     let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
     let mut pages = Vec::new();
-    for request_id in [5_u64, 5, 6, 5] {
+    for request_id in [5_u64, 5, 4, 5, 6, 5] {
         let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
         let call =
             postcard::to_stdvec(&(READ_NEXT_PAGE, page_request, (request_id, true))).unwrap();
@@ -246,7 +268,14 @@ async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
     }
     assert_eq!(
         pages,
-        [(200, true), (200, true), (200, false), (400, false)]
+        [
+            (200, true),
+            (200, true),
+            (409, false),
+            (200, true),
+            (200, false),
+            (409, false)
+        ]
     );
 }
 
