@@ -8,7 +8,7 @@ use freshdex_core::{EntryId, Result, Version};
 use crate::bm25::decode_norm;
 use crate::budget::Budget;
 use crate::prefetch::PrefetchQueue;
-use crate::removal::{EntryTotals, RemovalGroup};
+use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
 
 /// One element of a text field's source list.
@@ -121,9 +121,13 @@ impl TextSource {
     pub(crate) fn mark_entries(&self, group_index: u32, mask: u64, version: Version) {
         match self {
             Self::Memtable(memtable) => memtable.mark_entries(group_index, mask, version),
-            Self::Segment(_) => self
-                .get_removal_group(group_index)
-                .mark_entries(mask, version),
+            Self::Segment(segment) => {
+                segment
+                    .removal_versions
+                    .record_removals(group_index * GROUP_LENGTH, mask, version);
+                self.get_removal_group(group_index)
+                    .mark_entries(mask, version);
+            }
         }
     }
 

@@ -26,6 +26,7 @@ use crate::function_score::ScoreFunctions;
 use crate::knn::KnnSearch;
 use crate::row_set::ScoredRows;
 use crate::scorer::Scorer;
+use crate::text_statistics::create_searcher;
 
 /// Estimated cost of finding one key or term.
 const LOOKUP_NANOS: u64 = 150;
@@ -363,12 +364,8 @@ impl<'a> Compiler<'a> {
             Error::invalid_request(format!("field [{name}] is not an indexed text field"))
         })?;
         self.context.budget.charge_work(10_000)?;
-        let budget = self.context.budget;
-        let searcher = index.create_searcher(|| budget.check_deadline().is_err());
-        Ok((
-            index,
-            searcher.with_stable_frequencies(self.context.has_score_cursor),
-        ))
+        let searcher = create_searcher(index, self.context.has_score_cursor, self.context.budget)?;
+        Ok((index, searcher))
     }
 
     fn compile_text(

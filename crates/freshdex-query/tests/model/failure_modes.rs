@@ -522,11 +522,35 @@ fn exact_token_count_is_completed_by_searches_that_exceed_their_deadlines() {
         let is_exceeded = || check_count.replace(check_count.get() + 1) > 2;
         collect_text_statistics(&snapshot, &request, &Budget::new(&is_exceeded))
     };
+    let time_slice = std::time::Duration::from_micros(100);
+    let run_time_slice = || {
+        collect_text_statistics(
+            &snapshot,
+            &request,
+            &Budget::unlimited().with_time_slice(time_slice),
+        )
+    };
+    assert!(run_time_slice().is_err());
     assert!(run_attempt().is_err());
     let mut statistics = (0..100).find_map(|_| run_attempt().ok()).unwrap();
     let expected_count: u64 = (0..1500).chain(2050..2100).map(get_length).sum();
     assert_eq!(
         statistics.0.pop_first().unwrap().1.token_count,
         expected_count
+    );
+    assert!(run_time_slice().is_ok());
+
+    // Snapshots with different dead entries share a file's cached sums.
+    harness.apply_writes(&Vec::from_iter((1490..1500).map(build_delete)));
+    let new_snapshot = harness.get_view(Role::Owner).snapshot;
+    let new_count = expected_count - (1490..1500).map(get_length).sum::<u64>();
+    let count_tokens = |snapshot| {
+        let mut statistics =
+            collect_text_statistics(snapshot, &request, &Budget::unlimited()).unwrap();
+        statistics.0.pop_first().unwrap().1.token_count
+    };
+    assert_eq!(
+        [&new_snapshot, &snapshot, &new_snapshot].map(count_tokens),
+        [new_count, expected_count, new_count]
     );
 }

@@ -277,9 +277,7 @@ impl<'s> SegmentLists<'s> {
             while let length @ 1.. = cursor.read_ordinals(&mut batch)
                 && self.searcher.budget.charge_work(length).is_ok()
             {
-                let is_live =
-                    |&&ordinal: &&u32| view.is_entry_live(ordinal, &*self.searcher.is_live);
-                live_count += batch[..length].iter().filter(is_live).count() as u64;
+                live_count += view.count_live_entries(&batch[..length], &*self.searcher.is_live);
                 if let Some(end) = view.find_end_of_dead_groups(batch[length - 1]) {
                     cursor.skip_blocks_before(end);
                 }

@@ -124,6 +124,13 @@ impl<'a> TextSearcher<'a> {
         self.has_exact_frequencies = is_stable && !self.is_repeatable;
         if self.has_exact_frequencies && self.statistics.document_count < self.stored_document_count
         {
+            for view in &self.views {
+                if let TextSource::Segment(segment) = view.source {
+                    segment
+                        .removal_versions
+                        .start_recording(view.source.get_entry_count());
+                }
+            }
             let errors = (self.views.iter())
                 .map(|view| view.sum_rounding_errors(&*self.is_live, &self.budget));
             // The budget retains a failure.
@@ -132,6 +139,14 @@ impl<'a> TextSearcher<'a> {
             self.bm25 = Bm25::new(self.statistics);
         }
         self
+    }
+
+    /// Returns the size of the postings that [`Self::with_stable_frequencies`] would read. Each file is read only once.
+    pub fn estimate_scan_bytes(&self) -> u64 {
+        if self.is_repeatable || self.statistics.document_count == self.stored_document_count {
+            return 0;
+        }
+        self.views.iter().map(SourceView::estimate_scan_bytes).sum()
     }
 
     /// Skips the counting of live entries, which makes the weights of terms arbitrary.

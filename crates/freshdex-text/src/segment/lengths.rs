@@ -1,5 +1,7 @@
 //! The exact token count of each entry. A segment stores only rounded ones, so they are summed from its postings on demand.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock, TryLockError};
 
 use freshdex_core::Result;
@@ -8,6 +10,7 @@ use super::{ENTRY_BYTES, TextSegment};
 use crate::budget::Budget;
 use crate::postings::positions::read_frequency;
 use crate::postings::{BATCH_CAPACITY, Cursor, PositionReader, Postings};
+use crate::removal::GROUP_LENGTH;
 
 /// The cost of yielding the thread, in postings.
 const YIELD_WORK: usize = 1024;
@@ -18,6 +21,9 @@ pub struct EntryLengths {
     complete: OnceLock<Vec<u32>>,
     /// Lets a search continue where a cancelled one has stopped.
     partial: Mutex<PartialSums>,
+    /// By removal group: a sum of rounding errors, and in the low byte the number of marked entries that it covers.
+    /// Marks are never cleared, so that number identifies them.
+    marked_errors: OnceLock<Vec<AtomicU64>>,
 }
 
 #[derive(Default)]
@@ -28,9 +34,35 @@ struct PartialSums {
 }
 
 impl TextSegment {
+    /// Returns the size of the postings that [`Self::load_token_counts`] would read, at most.
+    pub(crate) fn get_unscanned_bytes(&self) -> u64 {
+        (self.lengths.complete.get()).map_or(self.footer.terms_end, |_| 0)
+    }
+
+    /// Caches `compute_sum`, which returns the rounding errors of `mask`: the marks that a group has had at some time.
+    pub(crate) fn load_marked_errors(
+        &self,
+        group_index: u32,
+        mask: u64,
+        compute_sum: impl FnOnce() -> Result<u64>,
+    ) -> Result<u64> {
+        let group_count = self.footer.entry_count.div_ceil(GROUP_LENGTH);
+        let create_slots = || (0..group_count).map(|_| AtomicU64::new(0)).collect();
+        let slot = &self.lengths.marked_errors.get_or_init(create_slots)[group_index as usize];
+        let (cached, marked_count) = (slot.load(Relaxed), u64::from(mask.count_ones()));
+        if cached & 0xff == marked_count {
+            return Ok(cached >> 8);
+        }
+        let sum = compute_sum()?;
+        slot.store(sum << 8 | marked_count, Relaxed);
+        Ok(sum)
+    }
+
     /// Returns the token count of each entry. The first call reads all postings.
     pub(crate) fn load_token_counts(&self, budget: &Budget) -> Result<&[u32]> {
-        let EntryLengths { complete, partial } = &self.lengths;
+        let EntryLengths {
+            complete, partial, ..
+        } = &self.lengths;
         let entry_count = self.footer.entry_count as usize;
         loop {
             if let Some(token_counts) = complete.get() {

@@ -6,6 +6,7 @@
 mod dictionary;
 mod footer;
 mod lengths;
+mod removal_versions;
 mod renumbering;
 mod summary;
 mod writer;
@@ -19,6 +20,7 @@ use footer::{FOOTER_BYTES, Footer};
 use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result, Version};
 use lengths::EntryLengths;
+use removal_versions::RemovalVersions;
 use summary::EntrySummary;
 pub use writer::write_segment;
 
@@ -39,6 +41,7 @@ pub struct TextSegment {
     footer: Footer,
     summary: OnceLock<EntrySummary>,
     lengths: EntryLengths,
+    pub(crate) removal_versions: RemovalVersions,
     verifier: BlockVerifier,
 }
 
@@ -70,6 +73,7 @@ impl TextSegment {
             footer,
             summary: OnceLock::new(),
             lengths: EntryLengths::default(),
+            removal_versions: RemovalVersions::default(),
             verifier: BlockVerifier::default(),
         })
     }

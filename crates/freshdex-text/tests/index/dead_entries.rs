@@ -258,3 +258,45 @@ fn repeatable_scores_do_not_change_with_later_entries() {
         "the test does not reach the estimate"
     );
 }
+
+#[test]
+fn exact_statistics_of_an_old_snapshot_need_no_row_directory() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut index = Index::default();
+    index.add_memtable(rng, 300, |rng, _| {
+        vec!["red ".repeat(rng.random_range(41..200))]
+    });
+    index.merge_range(rng, 0..1, 1.0);
+    let lookup_count = std::cell::Cell::new(0);
+    let collect_statistics = |field| {
+        let is_live = |_| lookup_count.replace(lookup_count.get() + 1) == 0;
+        let searcher = TextSearcher::new(field, is_live, || false).with_stable_frequencies(true);
+        (
+            searcher.get_statistics().token_count,
+            searcher.count_documents("red").unwrap(),
+        )
+    };
+    let versions = Vec::from_iter(
+        index
+            .documents
+            .iter()
+            .flatten()
+            .map(|document| document.entry.version),
+    );
+    let mut field = FieldSnapshot {
+        version: index.last_version,
+        ..create_snapshot(&index.sources)
+    };
+    let mut snapshots = Vec::new();
+    for start in 0..4 {
+        let removed = Vec::from_iter(versions[start..].iter().copied().step_by(5));
+        field.version += 1;
+        field.live_totals -= mark_removed_entries(&index.sources, &removed, field.version);
+        snapshots.push((field, collect_statistics(field)));
+    }
+    for (field, expected) in snapshots {
+        let actual = collect_statistics(field);
+        assert_eq!(lookup_count.get(), 0);
+        assert_eq!(actual, expected);
+    }
+}

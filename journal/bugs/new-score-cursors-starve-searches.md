@@ -1,0 +1,14 @@
+# Searches with a score cursor timed out and starved others under writes
+
+**Found by** the lead, after [a failed attempt](new-from-pages-across-flush.md). It is a regression of the [exact statistics](new-score-pages-across-flush.md).
+
+**Causes.** While one search scanned a new file, every other one spent its time slices waiting for it, on the threads of cheap searches. Each search
+also summed the lengths of all dead entries again. And the longer a search had been queued, the more dead entries it had to look up in the row
+directory, so a backlog fed itself.
+
+**Fix.** A search that needs a long scan goes to the pool of expensive queries at once. The sums are cached for each 64 entries. A file on which such a
+search has run records the version of each later removal. Postings are checked against the marks a group at a time.
+
+**Tests.** `exact_statistics_of_an_old_snapshot_need_no_row_directory` and `exact_token_count_is_completed_by_searches_that_exceed_their_deadlines`.
+
+**Cost.** About 4 more bytes per entry of those files. Such a search remains linear in the postings of its words, and waits for the scan of a new file.
