@@ -201,7 +201,22 @@ impl Workload {
                 "liveness: a read failed after the final restart"
             );
         }
-        let receipt_keys: Vec<_> = (self.history.lock().writes.iter())
+        let receipts = self.read_receipts(&gateway, 0).await?;
+        check_history(
+            &self.final_definition,
+            &self.history.lock(),
+            &receipts,
+            &cluster.store.list_stored_segments(),
+        )
+    }
+
+    /// Reads the receipts of the writes from `first_write_id` on in one request, which the history does not record.
+    pub async fn read_receipts(
+        &self,
+        gateway: &NodeHandle,
+        first_write_id: usize,
+    ) -> Result<Vec<Document>> {
+        let receipt_keys: Vec<_> = (self.history.lock().writes[first_write_id..].iter())
             .flat_map(|write| {
                 write
                     .request
@@ -213,13 +228,7 @@ impl Workload {
         let name = self.index.definition.name.clone();
         let receipts = gateway
             .call_node(|node| async move { read_named_keys(&node, &name, &receipt_keys).await });
-        let receipts = receipts.await.context("the gateway was killed")??;
-        check_history(
-            &self.final_definition,
-            &self.history.lock(),
-            &receipts,
-            &cluster.store.list_stored_segments(),
-        )
+        Ok(receipts.await.context("the gateway was killed")??)
     }
 }
 

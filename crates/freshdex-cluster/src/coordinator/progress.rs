@@ -48,6 +48,8 @@ pub(super) struct ShardProgress {
     pub is_newly_open: bool,
     pub failures: BTreeMap<NodeId, String>,
     pub blocked_takeovers: BlockedTakeovers,
+    /// A claimant has reported a failure, and no replica has reported a watermark of its epoch or a later one.
+    has_failed_takeover: bool,
     /// The best watermark and the time when the owner learned that it drains. Later flushes wait for a standby.
     drain_start: Option<(Timestamp, Time)>,
     /// The newest epoch whose owner accepts prepares.
@@ -66,6 +68,8 @@ pub(super) struct ShardProgress {
 #[derive(Default)]
 struct ReplicaProgress {
     applied_through: Timestamp,
+    /// Of `applied_through`.
+    epoch: Epoch,
     report_time: Time,
     pressure: f32,
     is_saturated: bool,
@@ -101,6 +105,8 @@ impl ShardProgress {
             None => self.failures.remove(&from),
         };
         if placement.owner == Some(from) {
+            self.has_failed_takeover |=
+                report.failure.is_some() && !self.is_owner_active(placement);
             let is_blocked = matches!(report.owner, Some(OwnerReport::Blocked { epoch }) if epoch == placement.epoch);
             self.blocked_takeovers.record_report(
                 now,
@@ -113,6 +119,7 @@ impl ShardProgress {
             Some(watermark) if watermark.epoch == placement.epoch => {
                 let replica = self.replicas.entry(from).or_default();
                 replica.applied_through = watermark.timestamp;
+                replica.epoch = watermark.epoch;
                 replica.pressure = report.pressure;
                 replica.is_saturated = report.state == ReplicaState::Saturated;
                 replica.report_time = now;
@@ -317,6 +324,25 @@ impl IndexProgress {
                 .is_some_and(|watermark| watermark.timestamp > read_timestamp)
     }
 
+    /// Stops routing to all replicas of earlier epochs once a takeover succeeds after a failure. It may have sealed a log
+    /// without batches of which they have the other parts.
+    fn remove_outdated_replicas(&mut self, placements: &[Placement]) {
+        let mut has_recovered_shard = false;
+        for (shard, placement) in self.shards.iter_mut().zip(placements) {
+            if shard.has_failed_takeover
+                && (shard.replicas.values()).any(|replica| replica.epoch == placement.epoch)
+            {
+                shard.has_failed_takeover = false;
+                has_recovered_shard = true;
+            }
+        }
+        if has_recovered_shard {
+            for (shard, placement) in self.shards.iter_mut().zip(placements) {
+                (shard.replicas).retain(|_, replica| replica.epoch == placement.epoch);
+            }
+        }
+    }
+
     /// Recomputes the publication. The read timestamp never decreases and never exceeds `limit`.
     pub(super) fn update_publication(
         &mut self,
@@ -325,6 +351,7 @@ impl IndexProgress {
         health: &HealthSummary,
         limit: Timestamp,
     ) {
+        self.remove_outdated_replicas(placements);
         let mut next = IndexPublication {
             read_timestamp: limit,
             settled_through: limit,

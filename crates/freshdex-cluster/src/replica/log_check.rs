@@ -300,7 +300,7 @@ pub(crate) fn check_repair_marker(content: &LogContent) -> Result<()> {
     }
 }
 
-fn describe_repair(loss: &str, marker_path: &str) -> Error {
+pub(super) fn describe_repair(loss: &str, marker_path: &str) -> Error {
     Error::unavailable(format!(
         "{loss}; put back all lost WAL segments of the shard, and then delete {marker_path}"
     ))

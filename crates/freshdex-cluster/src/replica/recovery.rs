@@ -13,8 +13,8 @@ use futures::FutureExt;
 
 use super::engine::Engine;
 use super::log_check::{
-    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker, is_log_lost,
-    is_log_partly_lost, is_segment_lost, start_repair,
+    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker,
+    describe_repair, is_log_lost, is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
@@ -189,6 +189,10 @@ pub(super) async fn take_over_shard(
                     ));
                 }
                 if let Err(error) = requirements.verify_log(key, position, &content) {
+                    // Storing the marker again could undo its deletion during this attempt.
+                    if let (Some(path), None) = (&content.repair_marker, unsealed_epoch) {
+                        return Err(describe_repair(&error.message, path));
+                    }
                     needs_repair_marker = error.kind == ErrorKind::Unavailable
                         && is_segment_lost(
                             store,

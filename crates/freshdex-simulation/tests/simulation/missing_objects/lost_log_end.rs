@@ -9,6 +9,16 @@ use tokio::time::sleep;
 use super::{Objects, REPAIR_MARKER_SUFFIX, run_with_shards};
 use crate::{Fixture, SECOND, Topology, run_directed_with_config};
 
+fn run_without_flushes(
+    seed_count: u64,
+    topology: Topology,
+    scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
+) {
+    let mut config = create_node_config();
+    config.freeze_interval = 3600 * SECOND;
+    run_directed_with_config(seed_count, topology, &config, scenario);
+}
+
 impl Fixture {
     /// Reduces the log of shard 0 to `remaining_segments`, and returns the other segments.
     fn truncate_log(&self, remaining_segments: &Objects) -> Objects {
@@ -127,9 +137,7 @@ fn lagging_standby_checks_its_log_against_the_other_shards() {
         shard_count: 3,
         standby_count: 1,
     };
-    let mut config = create_node_config();
-    config.freeze_interval = 3600 * SECOND;
-    run_directed_with_config(4, topology, &config, async |fixture| {
+    run_without_flushes(4, topology, async |fixture| {
         let cluster = &fixture.workload.cluster;
         let owner = fixture.owner.process.machine;
         fixture.write_batches().await?;
@@ -159,9 +167,7 @@ fn run_without_standbys(shard_count: u32, scenario: impl AsyncFn(&Fixture) -> Re
         shard_count,
         standby_count: 0,
     };
-    let mut config = create_node_config();
-    config.freeze_interval = 3600 * SECOND;
-    run_directed_with_config(4, topology, &config, scenario);
+    run_without_flushes(4, topology, scenario);
 }
 
 #[test]
@@ -348,6 +354,58 @@ fn shard_replays_no_batch_that_another_was_sealed_without() {
         fixture.remove_objects(&late_segments);
         fixture.start_nodes();
         cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn no_read_sees_part_of_a_batch_when_a_loss_is_accepted() {
+    let topology = Topology {
+        node_count: 4,
+        shard_count: 2,
+        standby_count: 3,
+    };
+    run_without_flushes(24, topology, async |fixture| {
+        let (workload, cluster) = (&fixture.workload, &fixture.workload.cluster);
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        let first_write_id = workload.history.lock().summarize_writes().len();
+        fixture.write_batches().await?;
+        workload.history.lock().remove_last_responses(30);
+        let receipt_count = workload
+            .read_receipts(&fixture.owner, first_write_id)
+            .await?
+            .len();
+        // The owners stop one by one, so that the coordinator keeps its quorum and the standbys keep serving.
+        cluster.store.add_rule(11 * SECOND, |request| {
+            (request.object_kind == ObjectKind::Manifest && request.method == Method::Get)
+                .then_some(StoreFault::NotFound)
+        });
+        for shard in cluster.wait_until_green().await?.shards {
+            let owner = shard.owner.context("a green shard has an owner")?.parse()?;
+            cluster.kill_node(owner);
+            sleep(2 * SECOND).await;
+            cluster.start_node(owner);
+            sleep(3 * SECOND).await;
+        }
+        fixture.remove_new_segments(&remaining_objects);
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        fixture.confirm_repair();
+        let gateway = &cluster.choose_gateway().await;
+        let reads = (0..1000).map(|step| async move {
+            sleep(step * SECOND / 100).await;
+            workload.read_receipts(gateway, first_write_id).await
+        });
+        let answers = futures::future::join_all(reads).await;
+        let counts = Vec::from_iter(answers.iter().flatten().map(Vec::len));
+        for count in &counts {
+            ensure!(
+                [0, receipt_count].contains(count),
+                "a read found {count} of {receipt_count} receipts"
+            );
+        }
+        ensure!(counts.last() == Some(&0), "the shards did not open");
+        Ok(())
     });
 }
 
