@@ -36,9 +36,10 @@ pub(crate) struct LeaseRecord {
     /// The node count that defines a quorum. It includes nodes that were recently lost.
     pub cluster_size: usize,
     /// The names of the nodes that have left, each with the milliseconds for which it still holds the cluster version.
+    /// They are negative afterward, until the name is forgotten.
     /// `None` while they are unknown, because an earlier release has written a record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub departures: Option<BTreeMap<String, u64>>,
+    pub departures: Option<BTreeMap<String, i64>>,
     pub state: StateReference,
 }
 

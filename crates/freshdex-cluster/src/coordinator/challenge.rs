@@ -60,7 +60,9 @@ impl ChallengeExchange {
     ) {
         StoreTask::take_result(&mut self.write);
         if self.write.is_none() && context.now >= self.next_request_time {
-            self.next_request_time = context.now + REQUEST_INTERVAL;
+            // Without jitter, a smaller group could overwrite the object before each of the holder's reads.
+            let percent = 50 + context.runtime.generate_random() % 101;
+            self.next_request_time = context.now + REQUEST_INTERVAL * percent as u32 / 100;
             let path = get_path(context);
             self.write = Some(StoreTask::spawn(host, |host| async move {
                 host.control_store

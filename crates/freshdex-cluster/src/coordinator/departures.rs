@@ -1,7 +1,8 @@
 //! The names of the nodes that have left recently and may return with an older release.
 //!
 //! Invariant: a lease record whose state lacks a member of its predecessor's state lists that member. The cluster
-//! version, which cannot be lowered, thereby waits for it also after a restart of all nodes.
+//! version, which cannot be lowered, thereby waits for it also after a restart of all nodes. The name stays
+//! for as long as a loss, so that a restarted coordinator still accepts the node's challenge.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,11 +11,15 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::CoordinatorHost;
-use super::losses::Losses;
+use super::losses::{Losses, RETENTION};
 use super::membership::CLUSTER_SIZE_RETENTION;
 use super::store_task::StoreTask;
 use crate::catalog::{ClusterState, LeaseRecord, list_stored_member_names};
 use crate::rpc::Context;
+
+/// How long a name is listed after it has ceased to hold the cluster version.
+const EXPIRED_RETENTION_MS: i64 =
+    (RETENTION.as_millis() - CLUSTER_SIZE_RETENTION.as_millis()) as i64;
 
 pub(super) struct Departures {
     /// By name, until when a return is expected.
@@ -32,11 +37,12 @@ impl Departures {
         losses: &Losses,
     ) -> Self {
         let observed = (losses.list_losses(context.now))
-            .map(|(name, loss)| (name.clone(), loss.time + CLUSTER_SIZE_RETENTION));
+            .map(|(name, loss)| (name.clone(), loss.time + RETENTION));
         let stored = (record.departures.iter().flatten()).map(|(name, remaining_ms)| {
+            let retention_ms = remaining_ms.saturating_add(EXPIRED_RETENTION_MS).max(0);
             (
                 name.clone(),
-                context.now + Duration::from_millis(*remaining_ms),
+                context.now + Duration::from_millis(retention_ms as u64),
             )
         });
         let incarnation = record.state.incarnation;
@@ -56,7 +62,7 @@ impl Departures {
         now: Time,
         previous: &ClusterState,
         next: &ClusterState,
-    ) -> Option<BTreeMap<String, u64>> {
+    ) -> Option<BTreeMap<String, i64>> {
         let recovered_names = StoreTask::take_result(&mut self.recovery).unwrap_or_default();
         let removed =
             (previous.members.values()).filter(|member| !next.members.contains_key(&member.id));
@@ -64,13 +70,16 @@ impl Departures {
             .map(|member| member.name.clone())
             .chain(recovered_names)
         {
-            self.deadlines.insert(name, now + CLUSTER_SIZE_RETENTION);
+            self.deadlines.insert(name, now + RETENTION);
         }
         self.deadlines.retain(|name, deadline| {
             now < *deadline && next.members.values().all(|member| member.name != *name)
         });
         let get_remaining = |(name, deadline): (&String, &Time)| {
-            (name.clone(), (*deadline - now).as_millis() as u64)
+            (
+                name.clone(),
+                (*deadline - now).as_millis() as i64 - EXPIRED_RETENTION_MS,
+            )
         };
         self.recovery
             .is_none()

@@ -11,7 +11,7 @@ use freshdex_runtime::Time;
 use crate::catalog::{ClusterState, NodeDescriptor, NodeId, ShardKey};
 
 /// A node that returns within this time is given its former shards again, unless they have enough replicas.
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
+pub(super) const RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// By member name.
 #[derive(Clone, Default)]

@@ -100,10 +100,10 @@ impl LeaseRenewal {
         &self.durable
     }
 
-    /// Returns whether a node that has left may still return.
+    /// Returns whether a node that has left still holds the cluster version.
     pub(super) fn has_departures(&self) -> bool {
         let departures = self.durable.record.value.departures.as_ref();
-        departures.is_none_or(|names| !names.is_empty())
+        departures.is_none_or(|names| names.values().any(|remaining_ms| *remaining_ms > 0))
     }
 
     /// Returns a time of the lease clock.

@@ -8,6 +8,7 @@ use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
 use tokio::time::{sleep, timeout};
 
+use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
 use crate::{Fixture, SECOND, Topology, run_directed};
 
 const SEED_COUNT: u64 = 8;
@@ -368,6 +369,55 @@ fn majority_that_returns_during_a_partition_replaces_the_minority() {
             cluster.wait_until_green().await.map(drop)
         });
     }
+}
+
+/// The nodes of each group start together, so their challenges have the same phase.
+#[test]
+fn largest_of_three_groups_replaces_the_minority() {
+    run_directed(SEED_COUNT, create_topology(9), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        (2..9).for_each(|machine| cluster.kill_node(machine));
+        sleep(12 * SECOND).await;
+        let partition_end = sleep(20 * SECOND);
+        for pair_end in [2, 4] {
+            let (pair, others) = ([pair_end - 2, pair_end - 1], Vec::from_iter(pair_end..9));
+            (cluster.network).add_partition(&pair, &others, LOSS, 20 * SECOND);
+        }
+        (4..9).for_each(|machine| cluster.start_node(machine));
+        sleep(100 * MILLISECOND).await;
+        (2..4).for_each(|machine| cluster.start_node(machine));
+        sleep(7 * SECOND).await;
+        fixture.check_stable_service(&[0, 1, 2, 3]).await?;
+        partition_end.await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
+
+/// The edit of the lease record stands for the ten minutes during which a departure holds the cluster version.
+#[test]
+fn late_majority_replaces_a_minority_that_has_restarted() {
+    run_directed(2, create_topology(3), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        (1..3).for_each(|machine| cluster.kill_node(machine));
+        sleep(12 * SECOND).await;
+        cluster.kill_node(0);
+        sleep(SECOND).await;
+        let mut record = decode_object(&cluster.store.list_objects()[LEASE_PATH]);
+        record["departures"] = serde_json::json!({"1": 1000, "2": 1000});
+        (cluster.store).replace_object(LEASE_PATH, encode_lease_record(&record));
+        for _ in 0..2 {
+            cluster.kill_node(0);
+            cluster.start_node(0);
+            sleep(10 * SECOND).await;
+        }
+        let partition_end = sleep(20 * SECOND);
+        (cluster.network).add_partition(&[0], &[1, 2], LOSS, 20 * SECOND);
+        (1..3).for_each(|machine| cluster.start_node(machine));
+        sleep(7 * SECOND).await;
+        fixture.check_stable_service(&[0]).await?;
+        partition_end.await;
+        cluster.wait_until_green().await.map(drop)
+    });
 }
 
 #[test]
