@@ -7,6 +7,8 @@
 **Fix.** The history is cut once most nodes have reported only far quicker PUTs for 4 s, which is 6 s after their last slow one.
 The tester's script now resumes writes 6.7 s after the stall's end (10.7 s before, 6.9 s on `dd3df4c`). Two of its writes get 503, having waited over 10 s since the stall's start.
 
+A [later fix](new-random-slow-store.md) limits the cut to stalls, and restores the 10 s of the unit test.
+
 **First attempt.** It also recorded pending PUTs, so a node whose PUTs had failed hid the next one's failure. It compared each node with its own past, so one that had never been slow did not count as recovered.
 
 **Tests.** `owner_whose_puts_fail_after_a_store_stall_is_replaced` failed before. `slow_puts_are_compared_with_the_recent_past_of_the_other_nodes` required the 10 s without a diagnosis

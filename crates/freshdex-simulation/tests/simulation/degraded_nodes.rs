@@ -374,3 +374,36 @@ fn store_that_is_slow_at_random_moves_nothing() {
         fixture.check_nothing_moved(&owners).await
     });
 }
+
+/// About a quarter of the seeds have a false diagnosis.
+#[test]
+#[should_panic(expected = "known issue: a store that is slow at random makes a node unhealthy")]
+fn known_issue_store_that_is_slow_at_random_for_minutes_makes_a_node_unhealthy() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    let has_diagnosis = AtomicBool::new(false);
+    run_directed(24, topology, async |fixture| {
+        if has_diagnosis.load(Relaxed) {
+            return Ok(());
+        }
+        sleep(5 * SECOND).await;
+        let random = fixture.workload.cluster.random.clone();
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(120 * SECOND, move |request| {
+            (request.method == Method::Put && random.draw_bool(0.5))
+                .then(|| StoreFault::DelayRequest(random.draw_duration(2000..4000)))
+        });
+        fixture.send_requests(126 * SECOND).await;
+        has_diagnosis.fetch_or(fixture.sum_counters("stragglers").await > 0, Relaxed);
+        Ok(())
+    });
+    assert!(
+        !has_diagnosis.into_inner(),
+        "known issue: a store that is slow at random makes a node unhealthy"
+    );
+}

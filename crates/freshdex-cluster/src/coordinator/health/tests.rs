@@ -266,5 +266,8 @@ fn slow_puts_are_compared_with_the_recent_past_of_the_other_nodes() {
         assert!(cluster.run_fault(fault, &[1], 4).is_empty());
         assert!(cluster.run_fault(fault, &[0, 1], 1).is_empty());
     }
-    assert_eq!(cluster.run_fault(fault, &[1], 7), [1]);
+    let mut cluster = TestCluster::new(3);
+    cluster.run_fault(fault, &[0, 1, 2], 1);
+    assert!(cluster.run_fault(fault, &[1], 10).is_empty());
+    assert_eq!(cluster.run_fault(fault, &[1], 10), [1]);
 }
