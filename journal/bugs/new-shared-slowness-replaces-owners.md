@@ -13,4 +13,4 @@ The tester's scripts now show a pause of 8.4 s and no change of owner, as on `dd
 **Tests.** `equally_slow_reads_restart_no_takeover` and `equally_slow_uploads_replace_no_owner` failed before.
 
 **Cost.** While a request is overdue, each comparison causes up to 4 MB/s of store traffic on average. The probe of a manifest's PUT is an upload of a table file, so a store that
-delays only the manifests' PUTs of all nodes can still move a shard once per node and exclusion period.
+delays only the manifests' PUTs of all nodes could still move a shard; see [the later fix](new-slow-upload-periods.md).

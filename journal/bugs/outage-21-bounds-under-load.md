@@ -9,8 +9,10 @@
 **Fix.** It is replaced like a [blocked one](outage-05-takeover-without-reads.md) if an upload of a table file is 10 s overdue, or takes 2 s while its backlog delays writes, and
 [a peer](new-shared-slowness-replaces-owners.md) needs a third of that time. `owner_that_cannot_upload_its_flushes_is_replaced` and `owner_with_slow_flushes_is_replaced` fail without that.
 
-**Open.** A slow cache disk is not compared: `known_issue_owner_with_a_slow_disk_is_not_replaced`. Comparing the owners' pressure was rejected: in an overload of four equal nodes, only one
-of them had any. Not tried: letting the standby time a flush of the same memtable.
+**A slow cache disk.** An owner with a backlog writes a probe of 4 MiB every 2 s, which is the cost. It is replaced if two in a row take over 0.75 s, and a peer needs a third of that (`replica/disk_comparison.rs`).
+`owner_with_a_slow_disk_is_replaced` was an expected failure before; `equally_slow_disks_replace_no_owner` is its counterpart. A disk that takes over 5.6 MB/s per writer is not compared.
+Comparing the owners' pressure was rejected: in an overload of four equal nodes, only one
+of them had any.
 
 ## Diagnoses for lag during a load at full speed
 

@@ -119,7 +119,7 @@ impl Process {
         *self.job_start_time.lock() = Instant::now() + duration;
     }
 
-    /// Delays each later job of the flush pools, as a slow cache disk does.
+    /// Delays each later job of the flush and disk pools, as a slow cache disk does.
     pub fn set_flush_delay(&self, delay: Duration) {
         *self.flush_delay.lock() = delay;
     }
@@ -205,7 +205,7 @@ impl Environment for Process {
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         let mut start_time = *self.job_start_time.lock();
-        if matches!(pool, Pool::Flush | Pool::UrgentFlush) {
+        if matches!(pool, Pool::Flush | Pool::UrgentFlush | Pool::DiskRead) {
             start_time = start_time.max(Instant::now() + *self.flush_delay.lock());
         }
         if let Some((delayed_pool, delay)) = *self.pool_delay.lock()

@@ -27,6 +27,7 @@ use crate::gateway::Gateway;
 use crate::gateway::forwarding::ForwardedCall;
 use crate::gateway::monitoring::StatisticsRequest;
 use crate::replica::ReplicaHost;
+use crate::replica::disk_comparison::DiskProbeRequest;
 use crate::replica::export::ExportRequest;
 use crate::replica::log_positions::LogPositionsRequest;
 use crate::replica::read_request::ReadRequest;
@@ -163,6 +164,9 @@ impl Node {
             }
             RequestKind::Export => {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::DiskProbe => {
+                endpoint.serve_call::<DiskProbeRequest>(replicas, from, call_id, body)
             }
             RequestKind::StoreProbe => {
                 endpoint.serve_call::<StoreProbeRequest>(replicas, from, call_id, body)

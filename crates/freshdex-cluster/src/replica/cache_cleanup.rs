@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshdex_runtime::{Pool, Time};
 
+use super::disk_comparison::PROBE_DIRECTORY_NAME;
 use super::storage::position_marker;
 use super::{ReplicaHost, memory_quarantine, quarantine};
 use crate::catalog::ShardKey;
@@ -72,6 +73,7 @@ impl CacheCleaner {
 fn remove_unused_directories(host: &ReplicaHost, retained_keys: &BTreeSet<ShardKey>) {
     // A replica creates its directory only once the state has placed it, so the state is read after the listing.
     let mut unused_names = BTreeSet::from_iter(host.cache.list_directories());
+    unused_names.remove(PROBE_DIRECTORY_NAME);
     let state = host.endpoint.state.load_full();
     let is_placed_here = |key| {
         let state = host.endpoint.state.load();

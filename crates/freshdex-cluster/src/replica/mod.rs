@@ -1,6 +1,7 @@
 //! The replicas that this node holds, and the routing of events and messages to them.
 
 mod cache_cleanup;
+pub(crate) mod disk_comparison;
 mod engine;
 pub(crate) mod export;
 mod host;

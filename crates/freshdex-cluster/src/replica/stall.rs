@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::ReplicaHost;
+use super::disk_comparison::DiskComparison;
 use super::store_comparison::{StoreClient, StoreComparison};
 use crate::catalog::INDEXES_DIRECTORY;
 
@@ -32,16 +33,19 @@ pub(super) struct StallMonitor {
     read_comparisons: [StoreComparison; 2],
     /// For the owners without and with a backlog.
     upload_comparisons: [StoreComparison; 2],
+    pub disk_comparison: DiskComparison,
     last_store_fault_time: Time,
     /// Until then, an owner with a backlog stays stalled, although its slow upload has ended.
     slow_upload_expiry_time: Time,
 }
 
 impl ReplicaHost {
-    /// Returns whether an owner's uploads are stalled. `has_backlog` means that it exerts admission pressure.
+    /// Returns whether an owner's uploads or disk writes are stalled. `has_backlog` means that it exerts admission pressure.
     pub(super) fn poll_uploads(self: &Arc<Self>, now: Time, has_backlog: bool) -> bool {
         let monitor = &mut *self.stall_monitor.lock();
-        let is_still_slow = has_backlog && now < monitor.slow_upload_expiry_time;
+        let is_still_slow = has_backlog
+            && (now < monitor.slow_upload_expiry_time
+                || monitor.disk_comparison.poll_comparison(self, now));
         let uploads = self.transfer_store.get_pending_writes();
         // The coordinator uploads state objects too, beside which nothing would collect a peer's probe.
         let oldest_upload = uploads.find_oldest_request();

@@ -1,4 +1,7 @@
 //! Tells a store request that is slow for this node from one that is slow for all, by having another node repeat it.
+//!
+//! A probe starts later than the request, and a PUT's has another path. This node therefore sends the same probe at the
+//! same time: if that is prompt too, the difference is not between the nodes.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,9 +21,12 @@ use crate::catalog::NodeId;
 use crate::rpc::{Alternative, Request, RequestKind};
 
 /// A request is slow only for this node once it has taken this many times as long as on a peer.
-const OUTLIER_FACTOR: u32 = 3;
+pub(super) const OUTLIER_FACTOR: u32 = 3;
 
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A request of this age counts although this node's own probe is prompt, because the fault may affect only its path.
+const MAX_REQUEST_AGE: Duration = Duration::from_secs(30);
 
 /// The peer sends as many requests at once as this node has pending, so that its link has the same load. A single one
 /// could be prompt by chance.
@@ -98,7 +104,32 @@ struct Probe {
     deadline: Time,
     /// Set if the peer has replied before `deadline`.
     reply_time: Arc<OnceLock<Time>>,
-    _task: TaskHandle,
+    /// Set when the store has answered this node's own copy.
+    local_reply_time: Arc<OnceLock<Time>>,
+    _tasks: [TaskHandle; 2],
+}
+
+impl Probe {
+    /// Returns when the peer has replied, unless the probe shows no difference for a request of this `age`.
+    fn find_earlier_reply_time(&self, age: Duration) -> Option<Time> {
+        let is_locally_slow = self.local_reply_time.get().is_none() || age > MAX_REQUEST_AGE;
+        self.reply_time.get().copied().filter(|_| is_locally_slow)
+    }
+}
+
+/// Returns a cell for the time at which `call` returns true.
+fn spawn_probe(
+    host: &ReplicaHost,
+    call: impl Future<Output = bool> + Send + 'static,
+) -> (Arc<OnceLock<Time>>, TaskHandle) {
+    let reply_time = Arc::new(OnceLock::new());
+    let (runtime, task_reply_time) = (host.runtime.clone(), reply_time.clone());
+    let task = host.runtime.spawn(Executor::Request, async move {
+        if call.await {
+            task_reply_time.get_or_init(|| runtime.get_time());
+        }
+    });
+    (reply_time, task)
 }
 
 /// Compares one request at a time, with each peer in turn.
@@ -123,57 +154,67 @@ impl StoreComparison {
         let age = now.saturating_sub(request.start_time);
         self.probe.take_if(|probe| {
             probe.request_id != request.id
-                || (probe.reply_time.get().is_none() && now > probe.deadline)
+                || (probe.find_earlier_reply_time(age).is_none() && now > probe.deadline)
         });
         if let Some(probe) = &self.probe {
             // The peer may have seen the end of a shared fault before this node's next attempt.
             return probe
-                .reply_time
-                .get()
-                .is_some_and(|&reply_time| now > reply_time + timeout / 2 && age > timeout);
+                .find_earlier_reply_time(age)
+                .is_some_and(|reply_time| now > reply_time + timeout / 2 && age > timeout);
         }
         if age < timeout / OUTLIER_FACTOR || now < self.next_probe_time {
             return false;
         }
-        let Some(peer_id) = self.choose_peer(host) else {
+        let Some(peer_id) = choose_peer(host, &mut self.probe_count) else {
             return false;
         };
         let copy_count = pending_count.clamp(MIN_COPY_COUNT, MAX_COPY_COUNT);
-        let probe_bytes = (copy_count * request.descriptor.size_bytes) as f64;
+        let probe_bytes = ((copy_count + 1) * request.descriptor.size_bytes) as f64;
         self.next_probe_time =
             now + Duration::from_secs_f64(probe_bytes / MAX_PROBE_BYTES_PER_SECOND);
+        let local_request = StoreProbeRequest {
+            client,
+            descriptor: request.descriptor.clone(),
+            copy_count: 1,
+        };
+        let task_host = host.clone();
+        let (local_reply_time, local_task) = spawn_probe(host, async move {
+            local_request.handle_request(&task_host).await.is_ok()
+        });
         let probe_request = StoreProbeRequest {
             client,
             descriptor: request.descriptor,
             copy_count,
         };
         let probe_timeout = (age.max(timeout) / OUTLIER_FACTOR).min(MAX_PROBE_TIMEOUT);
-        let reply_time = Arc::new(OnceLock::new());
-        let (task_host, task_reply_time) = (host.clone(), reply_time.clone());
-        let task = host.runtime.spawn(Executor::Request, async move {
+        let task_host = host.clone();
+        let (reply_time, task) = spawn_probe(host, async move {
             let call = task_host.call_node(peer_id, probe_request, Alternative::None);
             let runtime = &task_host.runtime;
-            if let Some(Ok(())) = runtime.run_with_timeout(probe_timeout, call).await {
-                task_reply_time.get_or_init(|| runtime.get_time());
-            }
+            matches!(
+                runtime.run_with_timeout(probe_timeout, call).await,
+                Some(Ok(()))
+            )
         });
         self.probe = Some(Probe {
             request_id: request.id,
             deadline: now + probe_timeout,
             reply_time,
-            _task: task,
+            local_reply_time,
+            _tasks: [task, local_task],
         });
         false
     }
+}
 
-    fn choose_peer(&mut self, host: &ReplicaHost) -> Option<NodeId> {
-        let state = host.endpoint.state.load();
-        if state.get_cluster_version() < ClusterVersion::V3 {
-            return None;
-        }
-        let mut peer_ids = Vec::from_iter(state.members.keys().copied());
-        peer_ids.retain(|node_id| *node_id != host.endpoint.member.id);
-        self.probe_count += 1;
-        Some(peer_ids[self.probe_count.checked_rem(peer_ids.len())?])
+/// Returns each other member in turn, from the cluster version that has probes.
+pub(super) fn choose_peer(host: &ReplicaHost, probe_count: &mut usize) -> Option<NodeId> {
+    let state = host.endpoint.state.load();
+    if state.get_cluster_version() < ClusterVersion::V3 {
+        return None;
     }
+    let mut peer_ids = Vec::from_iter(state.members.keys().copied());
+    peer_ids.retain(|node_id| *node_id != host.endpoint.member.id);
+    *probe_count += 1;
+    Some(peer_ids[probe_count.checked_rem(peer_ids.len())?])
 }

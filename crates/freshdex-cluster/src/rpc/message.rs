@@ -137,6 +137,8 @@ pub(crate) enum RequestKind {
     Staging,
     /// From cluster version 3.
     LogPositions,
+    /// From cluster version 3.
+    DiskProbe,
 }
 
 impl RequestKind {

@@ -224,13 +224,32 @@ fn owner_with_slow_flushes_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an owner with a slow disk keeps its shard")]
-fn known_issue_owner_with_a_slow_disk_is_not_replaced() {
-    assert!(
-        is_writable_with_fault(8, |fixture| fixture
-            .owner
-            .process
-            .set_flush_delay(3 * SECOND)),
-        "known issue: an owner with a slow disk keeps its shard"
-    );
+fn owner_with_a_slow_disk_is_replaced() {
+    assert!(is_writable_with_fault(4, |fixture| {
+        fixture.owner.process.set_flush_delay(3 * SECOND);
+    }));
+}
+
+#[test]
+fn equally_slow_disks_replace_no_owner() {
+    let config = NodeConfig {
+        freeze_bytes: 8 << 10,
+        ..create_node_config()
+    };
+    run_directed_with_config(4, create_topology(3, 1), &config, async |fixture| {
+        let set_delays = |delay| {
+            for node in fixture.workload.cluster.list_gateways() {
+                node.process.set_flush_delay(delay);
+            }
+        };
+        let epoch = fixture.fetch_shard_status().await?.epoch;
+        set_delays(3 * SECOND);
+        let clients = fixture.workload.start_clients(2, 100);
+        sleep(FAULT_DURATION).await;
+        drop(clients);
+        set_delays(Duration::ZERO);
+        let shard = fixture.fetch_shard_status().await?;
+        ensure!(shard.epoch == epoch, "{shard:?}");
+        Ok(())
+    });
 }

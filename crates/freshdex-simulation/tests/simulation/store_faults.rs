@@ -1,5 +1,6 @@
 //! A shard moves to a node that the store serves better, and stays where it is if all nodes share a fault.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -109,32 +110,58 @@ fn equally_slow_reads_restart_no_takeover() {
     );
 }
 
-#[test]
-fn equally_slow_uploads_replace_no_owner() {
+/// Returns whether the shard moves if every node's PUTs of `object_kind` take `delay` longer for `slow_duration`.
+fn is_moved_by_slow_uploads(
+    object_kind: ObjectKind,
+    delay: Duration,
+    slow_duration: Duration,
+) -> bool {
     let config = NodeConfig {
         freeze_bytes: 8 << 10,
         ..create_node_config()
     };
+    let is_moved = AtomicBool::new(false);
     run_directed_with_config(SEED_COUNT, TOPOLOGY, &config, async |fixture| {
         let epoch = fixture.fetch_shard_status().await?.epoch;
-        fixture
-            .workload
-            .cluster
-            .store
-            .add_rule(FAULT_DURATION, |request| {
-                let is_upload =
-                    request.method == Method::Put && request.object_kind == ObjectKind::TableFile;
-                is_upload.then_some(StoreFault::DelayReply(12 * SECOND))
-            });
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(slow_duration, move |request| {
+            let is_upload = request.method == Method::Put && request.object_kind == object_kind;
+            is_upload.then_some(StoreFault::DelayReply(delay))
+        });
         let clients = fixture.workload.start_clients(1, 100);
         sleep(FAULT_DURATION).await;
         drop(clients);
-        ensure!(
-            fixture.fetch_shard_status().await?.epoch == epoch,
-            "a shared fault moves a shard"
-        );
+        is_moved.fetch_or(fixture.fetch_shard_status().await?.epoch != epoch, Relaxed);
         Ok(())
     });
+    is_moved.into_inner()
+}
+
+#[test]
+fn equally_slow_uploads_replace_no_owner() {
+    assert!(!is_moved_by_slow_uploads(
+        ObjectKind::TableFile,
+        12 * SECOND,
+        FAULT_DURATION
+    ));
+}
+
+#[test]
+fn equally_slow_manifest_uploads_replace_no_owner() {
+    assert!(!is_moved_by_slow_uploads(
+        ObjectKind::Manifest,
+        12 * SECOND,
+        FAULT_DURATION
+    ));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shared stall of manifest uploads moves a shard")]
+fn known_issue_shared_stall_of_manifest_uploads_replaces_an_owner() {
+    assert!(
+        !is_moved_by_slow_uploads(ObjectKind::Manifest, 40 * SECOND, FAULT_DURATION),
+        "known issue: a shared stall of manifest uploads moves a shard"
+    );
 }
 
 #[test]
