@@ -12,5 +12,5 @@
 **Cost.** With three groups, each read that finds the smaller one delays the takeover by 0.5 s. The lease record grows by a name per node that has left in the last 24 h.
 A node that has been away for longer counts as a new one.
 
-**The three-group script.** Attempts usually take 4-7 s now. Four runs still ended with an attempt that took no write for 30 s, at load averages of up to 150 on 32 cores. In each, the minority had also lost its own second node
+**Scripts.** The late majority serves after 3.5 s. With three groups, three runs passed all 36 attempts, in 4-11 s. Four other runs of the same binary ended with an attempt that took no write for 30 s, at load averages of up to 150 on 32 cores. In each, the minority had also lost its own second node
 or its lease, unlike in the bug. The probable cause is the script's one proxy process: in later runs it was always runnable, and held up to 60,000 sockets. That was not proved. 300 simulated seeds pass.

@@ -11,6 +11,8 @@
 
 **A slow cache disk.** An owner with a backlog writes a probe of 4 MiB every 2 s, which is the cost. It is replaced if two in a row take over 0.75 s, and a peer needs a third of that (`replica/disk_comparison.rs`).
 `owner_with_a_slow_disk_is_replaced` was an expected failure before; `equally_slow_disks_replace_no_owner` is its counterpart. A disk that takes over 5.6 MB/s per writer is not compared.
+With real processes whose cache writes were limited to 0.1 MB/s, one slow owner was replaced without a failed write, and three equally slow nodes moved nothing.
+That node also had a standby, so dd3df4c recovered too, by its diagnosis of download lag.
 Comparing the owners' pressure was rejected: in an overload of four equal nodes, only one
 of them had any.
 
