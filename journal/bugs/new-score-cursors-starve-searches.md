@@ -12,3 +12,15 @@ search has run records the version of each later removal. Postings are checked a
 **Tests.** `exact_statistics_of_an_old_snapshot_need_no_row_directory` and `exact_token_count_is_completed_by_searches_that_exceed_their_deadlines`.
 
 **Cost.** About 4 more bytes per entry of those files. Such a search remains linear in the postings of its words, and waits for the scan of a new file.
+
+**Measurement.** One run of 30 s with release builds on a loaded machine: one node with 2 cores, 1M rows of 100 to 300 tokens, 2,000 replacements/s, a
+forced merge, and 100 searches/s each with and without `sort: ["_score", "_id"]`.
+
+| Build | Busy cores | p99 with the sort | p99 without it |
+|---|---|---|---|
+| `dd3df4c` | 0.44 | 28 ms | 27 ms |
+| Before the fix | 1.21 | 9.0 s | 8.4 s |
+| After it | 0.84 | 1.4 s | 74 ms |
+
+At 10,000 replacements/s, where `dd3df4c` had a p99 of 7 s and no failure, 2,660 of 3,000 sorted searches still failed on a development build
+that lacked only the check by groups. That load was not repeated on a release build.
