@@ -8,3 +8,5 @@
 Comparing the settings themselves was rejected: a delayed copy of a request could then undo a later change that had restored the old value.
 
 **Test.** `settings_change_finishes_beside_alias_changes` failed before. **Cost.** None.
+
+The first version kept one version for all indexes, so requests to another index still starved a change. `settings_requests_of_another_index_delay_no_change` covers that.

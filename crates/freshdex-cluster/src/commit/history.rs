@@ -149,17 +149,18 @@ impl History {
             .then(|| self.stream.range(self.count_batches_through(timestamp)..))
     }
 
-    /// Removes and returns flushed batches, except those above `needed_after` while they fit.
+    /// Removes and returns flushed batches, except those above `needed_after` while they fit into `max_bytes`.
     pub(crate) fn truncate_stream(
         &mut self,
         flushed_timestamp: Timestamp,
         needed_after: Timestamp,
+        max_bytes: u64,
     ) -> Vec<Arc<CommittedBatch>> {
         let end_offset = self.get_offset(self.last_timestamp);
         let removed_count = self.stream.partition_point(|(batch, offset_bytes)| {
             batch.timestamp <= flushed_timestamp
                 && (batch.timestamp <= needed_after
-                    || end_offset - *offset_bytes > MAX_STREAM_BYTES)
+                    || end_offset - *offset_bytes > max_bytes.min(MAX_STREAM_BYTES))
         });
         if let Some((batch, offset_bytes)) = self.stream.range(..removed_count).next_back() {
             self.stream_start = StreamOffset {

@@ -51,6 +51,12 @@ pub(crate) enum Administration {
     GetStateUpdate {
         known_revision: u64,
     },
+    /// Replaces [`Self::ReplaceDefinition`] from cluster version 3 on. A repetition with the same token has no effect.
+    ReplaceDefinitionOnce {
+        expected: Index,
+        definition: Arc<IndexDefinition>,
+        token: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,7 +120,8 @@ impl Coordinator {
         let mut old_versions: Vec<_> = self.state.list_visible_indexes().map(get_version).collect();
         // A repeated change alters nothing, and must wait like the first one.
         let named_index_ids: Vec<_> = match &request {
-            Administration::ReplaceDefinition { expected, .. } => vec![expected.id],
+            Administration::ReplaceDefinition { expected, .. }
+            | Administration::ReplaceDefinitionOnce { expected, .. } => vec![expected.id],
             Administration::ChangeCatalog { change, .. } => self.list_addressed_indexes(change),
             _ => Vec::new(),
         };
@@ -156,7 +163,12 @@ impl Coordinator {
             Administration::ReplaceDefinition {
                 expected,
                 definition,
-            } => self.change_definition(context, &expected, &definition),
+            } => self.change_definition(context, &expected, &definition, None),
+            Administration::ReplaceDefinitionOnce {
+                expected,
+                definition,
+                token,
+            } => self.change_definition(context, &expected, &definition, Some(token)),
             Administration::ChangeCatalog {
                 change:
                     change @ (CatalogChange::AddNewFields { .. } | CatalogChange::MergeMappings { .. }),
@@ -255,8 +267,13 @@ impl Coordinator {
     /// Returns whether `current` is known to differ from `earlier` at most in its mapping and its aliases.
     fn has_same_settings(&self, current: &IndexState, earlier: &Index) -> bool {
         let version = earlier.definition.version;
+        let settings_version = self
+            .settings_versions
+            .get(&earlier.id)
+            .copied()
+            .unwrap_or(0);
         current.index.definition.version == version
-            || (version >= self.settings_version && !current.is_hidden())
+            || (version >= settings_version && !current.is_hidden())
     }
 
     fn change_definition(
@@ -264,7 +281,19 @@ impl Coordinator {
         context: &Context,
         expected: &Index,
         definition: &IndexDefinition,
+        token: Option<u64>,
     ) -> Result<AdministrationReply> {
+        let shard_count = expected.definition.shard_count;
+        if token.is_some_and(|token| self.state.change_tokens.contains(&token)) {
+            let definition = Arc::new(IndexDefinition {
+                shard_count,
+                ..definition.clone()
+            });
+            return Ok(AdministrationReply::Index(Index {
+                id: expected.id,
+                definition,
+            }));
+        }
         let current = self
             .state
             .indexes
@@ -274,7 +303,6 @@ impl Coordinator {
             return Ok(AdministrationReply::Conflict);
         };
         self.admit_replicas(Some(&expected.definition), definition)?;
-        let shard_count = expected.definition.shard_count;
         if definition.shard_count != shard_count {
             self.start_split(context, expected.id, definition.get_shard_count())?;
         }
@@ -290,8 +318,12 @@ impl Coordinator {
         };
         if definition != *current {
             self.replace_definition(expected.id, definition);
+            self.settings_versions
+                .insert(expected.id, self.state.catalog_version);
         }
-        self.settings_version = self.state.catalog_version;
+        if let Some(token) = token {
+            self.record_change_token(token);
+        }
         Ok(AdministrationReply::Index(
             self.state.indexes[&expected.id].index.clone(),
         ))
@@ -318,6 +350,7 @@ impl Coordinator {
             return false;
         };
         self.progress.remove(&index_id);
+        self.settings_versions.remove(&index_id);
         self.state.catalog_version += 1;
         self.state.deleted_tokens.push_front(index.creation_token);
         self.state.deleted_tokens.truncate(MAX_INDEX_COUNT);

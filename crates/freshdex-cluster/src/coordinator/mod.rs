@@ -111,8 +111,8 @@ pub(crate) struct Coordinator {
     confirmation: Confirmation,
     publisher: Publisher,
     result_relay: ResultRelay,
-    /// No later catalog version has changed a setting.
-    settings_version: u64,
+    /// By index, a version of its definition after which no setting has changed. An index without one has had no change.
+    settings_versions: BTreeMap<IndexId, u64>,
     mapping_merges: Vec<MappingMerge>,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
@@ -202,7 +202,9 @@ impl Coordinator {
             confirmation: Confirmation::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
-            settings_version: state.catalog_version,
+            settings_versions: (state.indexes.iter())
+                .map(|(id, state)| (*id, state.index.definition.version))
+                .collect(),
             mapping_merges: Vec::new(),
             deferred_replies: Vec::new(),
             split_timers: SplitTimers::new(),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Index, Service};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 
@@ -22,6 +23,7 @@ impl Gateway {
         index_name: &str,
         change: impl Fn(&IndexDefinition) -> Result<IndexDefinition>,
     ) -> Result<Index> {
+        let token = self.runtime.generate_random();
         for attempt_number in 0..MAX_ATTEMPT_COUNT {
             let expected = match self.find_index(index_name).await {
                 // The conflict may have been with an unanswered copy of this request.
@@ -31,9 +33,16 @@ impl Gateway {
                 result => result?,
             };
             let definition = Arc::new(change(&expected.definition)?);
-            let request = Administration::ReplaceDefinition {
-                expected,
-                definition,
+            let request = match self.get_cluster_version() >= ClusterVersion::V3 {
+                true => Administration::ReplaceDefinitionOnce {
+                    expected,
+                    definition,
+                    token,
+                },
+                false => Administration::ReplaceDefinition {
+                    expected,
+                    definition,
+                },
             };
             match self.change_cluster(request).await? {
                 AdministrationReply::Index(index) => return Ok(index),

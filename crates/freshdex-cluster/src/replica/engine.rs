@@ -242,9 +242,11 @@ impl Engine {
             true => self.count_log_bytes_after(flushed_timestamp),
             false => 0,
         };
-        let batches = self
-            .history
-            .truncate_stream(flushed_timestamp, stream_needed_after);
+        let batches = self.history.truncate_stream(
+            flushed_timestamp,
+            stream_needed_after,
+            self.unflushed_share.get_stream_limit(),
+        );
         // Freeing these takes up to tens of milliseconds, for which the control loop would delay every write.
         if sources.is_some() || !batches.is_empty() {
             context.runtime.drop_in_background((sources, batches));

@@ -49,6 +49,11 @@ impl UnflushedShare {
         }
     }
 
+    /// Returns how many bytes of its stream this replica may retain for a standby after their flush.
+    pub(super) fn get_stream_limit(&self) -> u64 {
+        self.limit_bytes / 2 / self.totals.lock().replica_count.max(1)
+    }
+
     pub(super) fn needs_flush(&self) -> bool {
         let (totals, threshold_bytes) = (self.totals.lock(), self.limit_bytes / 4);
         totals.size_bytes > threshold_bytes

@@ -1,12 +1,13 @@
 //! Changes of the catalog finish beside other changes, queued searches and failing calls.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use freshdex_core::catalog::CatalogChange;
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_runtime::Pool;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::catalog_versions::{TOPOLOGY, create_indexes, find_coordinator, move_alias};
 use crate::{Fixture, SECOND, run_directed};
@@ -95,5 +96,75 @@ fn node_that_receives_no_large_reply_reads_the_catalog_from_the_store() {
             10 * SECOND,
         );
         extend_mapping(&fixture.owner, &fixture.workload.index.definition.name).await
+    });
+}
+
+async fn set_replica_count(
+    gateway: &NodeHandle,
+    index_name: &'static str,
+    replica_count: u32,
+) -> Result<()> {
+    let update = SettingsUpdate::parse_body(
+        json!({"number_of_replicas": replica_count})
+            .to_string()
+            .as_bytes(),
+    )?;
+    let call = gateway
+        .call_node(move |node| async move { node.update_settings(index_name, &update).await });
+    call.await.context("the node is running")??;
+    Ok(())
+}
+
+#[test]
+fn settings_requests_of_another_index_delay_no_change() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        create_indexes(&fixture.workload.cluster).await?;
+        let send_requests = async |number: u32| {
+            sleep(number * SECOND / 50).await;
+            futures::try_join!(
+                move_alias(&fixture.owner, ["old", "new"][number as usize % 2]),
+                set_replica_count(&fixture.owner, "listings", 1)
+            )
+        };
+        let change = async {
+            sleep(SECOND).await;
+            timeout(2 * SECOND, set_replica_count(&fixture.owner, "old", 2)).await?
+        };
+        futures::try_join!(
+            futures::future::try_join_all((0..200).map(send_requests)),
+            change
+        )
+        .map(drop)
+    });
+}
+
+#[test]
+fn settings_change_whose_reply_is_lost_does_not_undo_a_later_one() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        create_indexes(cluster).await?;
+        let (coordinator, machines) = (find_coordinator(cluster)?, cluster.list_machines());
+        let mut gateways = cluster.list_gateways();
+        gateways.retain(|gateway| !gateway.is_coordinator());
+        cluster.network.add_selective_fault(
+            &machines,
+            &machines,
+            Some("Reply"),
+            LinkFault::Lose(1.0),
+            3 * SECOND,
+        );
+        let later_change = async {
+            sleep(SECOND).await;
+            set_replica_count(&coordinator, "old", 2).await
+        };
+        futures::try_join!(set_replica_count(&gateways[0], "old", 0), later_change)?;
+        let lookup = coordinator.call_node(|node| async move { node.find_index("old").await });
+        let replica_count = lookup
+            .await
+            .context("the node is running")??
+            .definition
+            .replica_count;
+        ensure!(replica_count == Some(2), "lost update: {replica_count:?}");
+        Ok(())
     });
 }

@@ -184,7 +184,9 @@ fn clock_jump_does_not_shorten_the_grace() {
             cluster
                 .network
                 .add_partition(&voters, claimants, LOSS, 4 * SECOND);
-            fixture.block_messages(claimants, bridge, "State", 4 * SECOND);
+            for message_type in ["State", "LeaseHeartbeat"] {
+                fixture.block_messages(claimants, bridge, message_type, 4 * SECOND);
+            }
             fixture.block_store([&voters, bridge].concat(), 4 * SECOND);
             sleep(300 * MILLISECOND).await;
             let claimant = cluster
