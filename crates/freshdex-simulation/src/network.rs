@@ -33,7 +33,7 @@ pub enum LinkFault {
     LosePackets(f64),
     /// The sender's messages share one queue, which drains at this many bytes per second.
     LimitBandwidth(f64),
-    /// The [`WRITE_MESSAGE_TYPES`] of each link share an unbounded queue, which drains at this many bytes per second.
+    /// The `WRITE_MESSAGE_TYPES` of each link share an unbounded queue, which drains at this many bytes per second.
     LimitWriteBandwidth(f64),
 }
 
