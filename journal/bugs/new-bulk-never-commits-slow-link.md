@@ -11,13 +11,13 @@ gateway checks the write timeout at each abort. The reproduction then commits in
 A prepare that needed over 5 s was still refused. That age bounds how long owners remember refusals, and the other shards wait
 meanwhile, so it was not raised.
 
-**Second fix.** From cluster version 3, a write of 4 MiB or more is *staged*: the gateway sends it to its owners in chunks of 256 KiB, and the
-prepares refer to those. An owner that lacks a chunk refuses the prepare, and a part that could not be staged is sent as before. The rules of the commit
+**Second fix.** From cluster version 3, a write of 4 MiB or more is *staged*: the gateway sends it to its owners in chunks, and the
+prepares refer to those. An owner that lacks a chunk refuses the prepare. The rules of the commit
 are unchanged. On a debug build, 90 MiB over links of 2 MB/s then committed in 18.6 s without an abort, and small writes to the index took at most 0.9 s.
 
 **Tests.** `large_writes.rs` (simulation). `write_commits_although_its_transfer_exceeds_the_prepare_age_limit` failed without staging. It limits the link's rate, and
 replaces an expected failure that held every prepare for 6 s whatever its size, which an owner must still refuse. 3,000 random seeds passed once with every write staged.
 
-**Cost.** If the gateway of a large batch stalls and stays a member, the index's writes wait up to 5 s longer. A gateway stages at most 512 KiB per
-round trip to each owner. The owner holds a second copy until the write ends, and accepts no new one above four times its limit of pending writes.
-If an owner is unreachable and not replaced, a large write gets its 503 about 10 s later.
+**Cost.** If the gateway of a large batch stalls and stays a member, the index's writes wait up to 5 s longer.
+The owner holds a second copy until the write ends, and accepts no new one above four times its limit of pending writes.
+The first version had [two regressions](new-concurrent-uploads-starve.md), and did not cover [a change of the owner](new-owner-change-unstages.md).

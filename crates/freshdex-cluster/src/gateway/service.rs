@@ -101,7 +101,7 @@ impl Gateway {
             reply,
         };
         let uploads = match self.needs_staging(&request) {
-            true => Some(Box::pin(self.stage_request(&mut request)).await),
+            true => Some(Box::pin(self.stage_request(&mut request)).await?),
             false => None,
         };
         self.write_inbox.post_write_request(request);

@@ -1,19 +1,22 @@
 //! Transfers the operations of a large write to their owners before the write enters a batch.
 //!
 //! A prepare must arrive within its age limit and before the next change of the definition, and its index waits for it.
-//! A staged write's prepares only refer to the operations, so none of that depends on its size. A part that could not
-//! be staged, or whose shard has moved since, is sent inside its prepare.
+//! A staged write's prepares only refer to the operations, so none of that depends on its size. A part whose owner has
+//! reached its limit of staged bytes, or whose shard moves after the staging, is sent inside its prepare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::Result;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::ShardOperations;
+use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::{Executor, TaskHandle, Time};
-use futures::future::join_all;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -25,19 +28,36 @@ use crate::commit::staging::{StagedPart, StagingRequest, UPLOAD_IDLE_TIMEOUT, Up
 use crate::replica::ReplicaHost;
 use crate::rpc::Alternative;
 
-/// Other writes and the calls' probes wait behind at most this many messages to a node, each of one chunk's size.
-const MAX_CALLS_PER_NODE: usize = 2;
-const CHUNK_BYTES: usize = 256 << 10;
+/// The limits of the calls in flight to one node, each of one chunk's size. Other writes and probes wait behind them.
+const MIN_WINDOW_CALLS: usize = 2;
+const MAX_WINDOW_CALLS: usize = 64;
+/// The window is one more than the number of calls that have succeeded within this interval.
+const WINDOW_INTERVAL: Duration = Duration::from_millis(200);
+/// Small enough that a link of 100 kB/s delivers the smallest window before its calls time out.
+const CHUNK_BYTES: usize = 64 << 10;
 
-/// A request of this age has probably been aborted before, so it is staged from the size of one chunk.
+/// A request of this age has probably been aborted before, so it is staged from [`MIN_DELAYED_REQUEST_BYTES`].
 const DELAYED_REQUEST_AGE: Duration = Duration::from_secs(1);
+const MIN_DELAYED_REQUEST_BYTES: usize = 256 << 10;
 
 /// How long uploads wait for the repetition of their write with a later definition.
 const UPLOAD_RETENTION: Duration = Duration::from_secs(5);
 
+/// Each round after the first transfers the parts whose shards have moved.
+const MAX_STAGING_ROUNDS: usize = 3;
+
+/// The uploads to one node, which run one at a time in arrival order.
+#[derive(Default)]
+struct UploadQueue {
+    /// When the latest calls succeeded. The running upload holds the lock.
+    reply_times: tokio::sync::Mutex<VecDeque<Time>>,
+    /// Whether the latest call failed with `Unavailable`.
+    is_unreachable: AtomicBool,
+}
+
 #[derive(Default)]
 pub(super) struct StagingState {
-    call_permits: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    upload_queues: Mutex<BTreeMap<NodeId, Arc<UploadQueue>>>,
     /// Each with its expiry time.
     retained_uploads: Arc<Mutex<Vec<(Upload, Time)>>>,
 }
@@ -116,34 +136,52 @@ impl Gateway {
     pub(super) fn needs_staging(&self, request: &WriteRequest) -> bool {
         let is_delayed = request.origin.request_age >= DELAYED_REQUEST_AGE;
         (request.size_bytes >= self.config.min_staged_write_bytes
-            || (is_delayed && request.size_bytes >= CHUNK_BYTES))
+            || (is_delayed && request.size_bytes >= MIN_DELAYED_REQUEST_BYTES))
             && self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V3
     }
 
     /// Sets `request.staged_parts`, which are valid while the returned uploads exist.
-    pub(super) async fn stage_request(&self, request: &mut WriteRequest) -> Vec<Upload> {
-        let mut parts_by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for part in request.operations.iter().flatten() {
-            if let Some(owner) = self.find_part_owner(request, part)
-                && owner != self.endpoint.member.id
-                && !part.encoded.is_empty()
-            {
-                parts_by_owner.entry(owner).or_default().push(part);
-            }
-        }
-        let transfers = Vec::from_iter(
-            (parts_by_owner.iter()).map(|(owner, parts)| self.stage_parts(request, *owner, parts)),
-        );
+    pub(super) async fn stage_request(&self, request: &mut WriteRequest) -> Result<Vec<Upload>> {
         let mut uploads = Vec::new();
-        for (upload, parts) in join_all(transfers).await.into_iter().flatten() {
-            request.staged_parts.extend(parts);
-            uploads.push(upload);
+        for _ in 0..MAX_STAGING_ROUNDS {
+            self.retry_while_unavailable(|| std::future::ready(self.check_part_owners(request)))
+                .await?;
+            let mut parts_by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for part in request.operations.iter().flatten() {
+                if let Some(owner) = self.find_part_owner(request, part)
+                    && owner != self.endpoint.member.id
+                    && !part.encoded.is_empty()
+                    && !request.staged_parts.contains_key(&(part.shard_id, owner))
+                {
+                    parts_by_owner.entry(owner).or_default().push(part);
+                }
+            }
+            let transfers = Vec::from_iter(
+                (parts_by_owner.iter())
+                    .map(|(owner, parts)| self.stage_parts(request, *owner, parts)),
+            );
+            for (upload, parts) in try_join_all(transfers).await?.into_iter().flatten() {
+                request.staged_parts.extend(parts);
+                uploads.push(upload);
+            }
         }
         // The write timeout starts now, and the receipt time stays.
         let duration = self.runtime.get_elapsed(request.arrival_time);
         request.arrival_time += duration;
         request.origin.request_age += duration;
-        uploads
+        Ok(uploads)
+    }
+
+    /// Fails with `Unavailable` if a shard of `request` exists and has no owner.
+    fn check_part_owners(&self, request: &WriteRequest) -> Result<()> {
+        let (state, index_id) = (self.endpoint.state.load(), request.index_id);
+        for &ShardOperations { shard_id, .. } in request.operations.iter().flatten() {
+            let placement = state.find_placement(ShardKey { index_id, shard_id });
+            if placement.is_some_and(|placement| placement.owner.is_none()) {
+                return Err(Error::unavailable(format!("shard {shard_id} has no owner")));
+            }
+        }
+        Ok(())
     }
 
     fn find_part_owner(&self, request: &WriteRequest, part: &ShardOperations) -> Option<NodeId> {
@@ -159,7 +197,7 @@ impl Gateway {
         request: &WriteRequest,
         owner: NodeId,
         parts: &[&ShardOperations],
-    ) -> Option<(Upload, StagedParts)> {
+    ) -> Result<Option<(Upload, StagedParts)>> {
         let (mut chunks, mut chunk_ranges) = (Vec::new(), Vec::new());
         for ShardOperations {
             shard_id, encoded, ..
@@ -183,9 +221,10 @@ impl Gateway {
                             .any(|part| self.find_part_owner(request, part) == Some(owner))
                 };
                 let upload = Upload::new(self.replicas.clone(), owner, chunks);
-                self.send_upload(&upload, &is_needed)
-                    .await
-                    .then_some(upload)?
+                if !self.send_upload(&upload, &is_needed).await? {
+                    return Ok(None);
+                }
+                upload
             }
         };
         let upload_id = upload.id;
@@ -198,38 +237,76 @@ impl Gateway {
                 },
             )
         };
-        Some((upload, chunk_ranges.into_iter().map(create_part).collect()))
+        Ok(Some((
+            upload,
+            chunk_ranges.into_iter().map(create_part).collect(),
+        )))
     }
 
-    /// Returns whether every chunk has arrived. It stops once `is_needed` is false.
-    async fn send_upload(&self, upload: &Upload, is_needed: &(dyn Fn() -> bool + Sync)) -> bool {
-        let permits = {
-            let mut call_permits = self.staging.call_permits.lock();
-            call_permits.retain(|_, permits| Arc::strong_count(permits) > 1);
-            let create_permits = || Arc::new(Semaphore::new(MAX_CALLS_PER_NODE));
-            call_permits
-                .entry(upload.node_id)
-                .or_insert_with(create_permits)
-                .clone()
+    /// Returns whether every chunk has arrived. It stops once `is_needed` is false, or the node refuses the upload.
+    /// Fails if earlier uploads delay it by the write timeout, or if the node stays unreachable.
+    async fn send_upload(
+        &self,
+        upload: &Upload,
+        is_needed: &(dyn Fn() -> bool + Sync),
+    ) -> Result<bool> {
+        let queue = {
+            let mut queues = self.staging.upload_queues.lock();
+            queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+            queues.entry(upload.node_id).or_default().clone()
         };
-        let permits = &permits;
+        let timeout = self.config.write_timeout;
+        let lock = self
+            .runtime
+            .run_with_timeout(timeout, queue.reply_times.lock());
+        let Some(mut reply_times) = lock.await else {
+            return Err(match queue.is_unreachable.load(Relaxed) {
+                true => Error::unavailable(format!(
+                    "the write waited {timeout:?} for an unreachable owner"
+                )),
+                false => Error::overloaded(format!(
+                    "the write waited {timeout:?} behind the transfers of earlier writes"
+                )),
+            });
+        };
+        let (is_unreachable, retry_permit) = (&queue.is_unreachable, &Semaphore::new(1));
         let send_group = |chunks| async move {
             let message = StagingRequest::AddChunks(upload.id, chunks);
             let attempt = || async {
-                let _permit = permits.acquire().await;
                 if !is_needed() {
                     return Ok(false);
                 }
                 let call = call_owner(self.replicas.clone(), upload.node_id, message.clone());
-                call.await.map(|()| true)
+                let result = match call.await {
+                    Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
+                    result => Ok(result.is_ok()),
+                };
+                is_unreachable.store(result.is_err(), Relaxed);
+                result
             };
-            self.retry_while_unavailable(attempt).await == Ok(true)
+            if let Ok(has_arrived) = attempt().await {
+                return Ok(has_arrived);
+            }
+            // Repeating a whole window at once would congest a link that has become slow.
+            let _permit = retry_permit.acquire().await;
+            self.retry_while_unavailable(attempt).await
         };
-        let calls = futures::stream::iter(group_chunks(&upload.chunks)).map(send_group);
-        calls
-            .buffer_unordered(MAX_CALLS_PER_NODE)
-            .all(std::future::ready)
-            .await
+        let mut groups = group_chunks(&upload.chunks).into_iter();
+        let mut calls = FuturesUnordered::new();
+        loop {
+            reply_times.retain(|time| self.runtime.get_elapsed(*time) < WINDOW_INTERVAL);
+            let window_calls = (reply_times.len() + 1).clamp(MIN_WINDOW_CALLS, MAX_WINDOW_CALLS);
+            while calls.len() < window_calls
+                && let Some(group) = groups.next()
+            {
+                calls.push(send_group(group));
+            }
+            match calls.next().await {
+                Some(Ok(true)) => reply_times.push_back(self.runtime.get_time()),
+                Some(result) => return result,
+                None => return Ok(true),
+            }
+        }
     }
 
     fn take_retained_upload(&self, node_id: NodeId, chunks: &[Bytes]) -> Option<Upload> {
