@@ -345,3 +345,25 @@ fn known_issue_dynamic_template_cannot_name_a_copy_target_that_stays_unmapped() 
         r#"{"color":"red"}"#,
     );
 }
+
+#[test]
+fn template_copies_from_a_property_and_to_an_unindexed_target() {
+    let leaf = json!({"type": "keyword", "copy_to": "all"});
+    let keyword = json!({"type": "keyword"});
+    let unindexed_text = json!({"type": "text", "index": false, "fields": {"raw": keyword}});
+    for (mapping, target, value) in [
+        (
+            json!({"properties": {"name": leaf}}),
+            keyword,
+            json!({"name": "red"}),
+        ),
+        (leaf, unindexed_text, json!("red")),
+    ] {
+        let templates = json!([{"colors": {"match": "color", "mapping": mapping}}]);
+        let mappings = json!({"dynamic_templates": templates, "properties": {"all": target}});
+        let definition = create_definition(json!({"mappings": mappings}));
+        let new_fields = detect_fields(&definition, json!({"color": value}));
+        let schema = definition.add_new_fields(&[new_fields]).unwrap().schema;
+        assert!(schema.find_member("color").is_some(), "{mappings}");
+    }
+}

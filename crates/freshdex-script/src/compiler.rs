@@ -26,8 +26,6 @@ pub struct Script {
     /// Whether `ctx._source` is used in another way too.
     pub(crate) has_computed_members: bool,
     pub(crate) calls_remove: bool,
-    /// The length of `statements` at the end of each block.
-    pub(crate) branch_ends: BTreeSet<usize>,
     /// Whether a run of `statements` on sample values can miss a key that the script writes.
     pub(crate) has_unpredictable_keys: bool,
 }
@@ -125,7 +123,6 @@ impl<'a> Compiler<'a> {
             self.compile_statement(statement)?;
         }
         self.locals.truncate(local_count);
-        self.script.branch_ends.insert(self.script.statements.len());
         Ok(())
     }
 
@@ -144,7 +141,11 @@ impl<'a> Compiler<'a> {
             Statement::Declaration(declared, name, value) => {
                 self.compile_declaration(*declared, name, value.as_ref())?
             }
-            Statement::If(branches, otherwise) => return self.compile_if(branches, otherwise),
+            Statement::If(branches, otherwise) => {
+                // A branch that does not run can replace the object that gets a new key.
+                self.script.has_unpredictable_keys = true;
+                return self.compile_if(branches, otherwise);
+            }
             Statement::Return(value) => {
                 if let Some(value) = value {
                     self.compile_expression(value, Declared)?;
@@ -430,6 +431,9 @@ impl<'a> Compiler<'a> {
                 for argument in arguments {
                     self.compile_expression(argument, target)?;
                 }
+                // One sample stands for all objects of an array, so these could drop the new key of another.
+                self.script.has_unpredictable_keys |=
+                    matches!(method, Method::Remove | Method::Clear);
                 self.script.calls_remove |= *method == Method::Remove;
                 self.emit_instruction(Instruction::Call(*method));
             }

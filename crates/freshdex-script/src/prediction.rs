@@ -7,7 +7,7 @@ use bumpalo::Bump;
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
 use freshdex_core::operation::{ScriptError, SemanticsVersion, SourceValue};
-use freshdex_core::schema::{FieldKind, Member};
+use freshdex_core::schema::{Dynamic, FieldKind, Member};
 
 use crate::code::{Instruction, Method};
 use crate::heap::Origin;
@@ -20,8 +20,6 @@ const SAMPLE_TEXT: &str = "\u{fdd0}";
 /// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
 const WORK_PER_INPUT_BYTE: usize = 64;
 const MIN_WORK_BYTES: usize = 64 << 10;
-/// Each branch costs one more prediction. The row decides for a script with more.
-const MAX_BRANCH_COUNT: usize = 8;
 
 impl Script {
     fn names_only_leaves(&self, schema: &Schema) -> bool {
@@ -53,41 +51,31 @@ impl Script {
         (self.calls_remove || !self.names_only_leaves(schema)) && schema.has_changed_dynamic()
     }
 
+    /// Returns whether the script can reach an object whose members are only stored, so that no sample has them.
+    fn may_read_unmapped_values(&self, schema: &Schema) -> bool {
+        let is_used = |path: &str| {
+            path.is_empty()
+                || self.has_computed_members
+                || (self.member_names.iter())
+                    .any(|name| name.split('.').next() == path.split('.').next())
+        };
+        schema.objects.iter().any(|(path, object)| {
+            (!object.is_enabled || object.dynamic == Some(Dynamic::False)) && is_used(path)
+        })
+    }
+
+    /// Returns whether [`Self::predict_members`] can miss a member, so that only a run on the row can tell.
+    pub fn is_unpredictable(&self, schema: &Schema) -> bool {
+        !self.names_only_leaves(schema)
+            && (self.has_unpredictable_keys || self.may_read_unmapped_values(schema))
+    }
+
     /// Returns a JSON object with the unmapped members that the script may set. It is `None` if the script names only
     /// mapped fields that are not objects. Fails if only a run on the row can tell.
     pub fn predict_members(
         &self,
         schema: &Schema,
         params_json: &str,
-    ) -> Result<Option<String>, ScriptError> {
-        self.predict_statements(schema, params_json, &self.statements)
-    }
-
-    /// Returns [`Self::predict_members`] for the end of the script and of each branch, whose values another branch can
-    /// overwrite. One of them fails if the row decides a key.
-    pub fn predict_branches(
-        &self,
-        schema: &Schema,
-        params_json: &str,
-    ) -> impl Iterator<Item = Result<Option<String>, ScriptError>> {
-        let needs_row = self.has_unpredictable_keys || self.branch_ends.len() > MAX_BRANCH_COUNT;
-        let last_prediction = match needs_row && !self.names_only_leaves(schema) {
-            true => Err(create_argument_error("the row decides the script's keys")),
-            false => self.predict_members(schema, params_json),
-        };
-        let branch_ends = self.branch_ends.range(..self.statements.len());
-        std::iter::once(last_prediction).chain(
-            branch_ends.map(move |&end| {
-                self.predict_statements(schema, params_json, &self.statements[..end])
-            }),
-        )
-    }
-
-    fn predict_statements(
-        &self,
-        schema: &Schema,
-        params_json: &str,
-        statements: &[Vec<u8>],
     ) -> Result<Option<String>, ScriptError> {
         if self.may_write_old_values(schema) {
             return Err(create_argument_error(
@@ -117,7 +105,7 @@ impl Script {
         let code_bytes: usize = self.statements.iter().map(Vec::len).sum();
         run.heap
             .limit_work(MIN_WORK_BYTES + WORK_PER_INPUT_BYTE * (code_bytes + params_json.len()));
-        for code in statements {
+        for code in &self.statements {
             run.execute_code(code)?;
         }
         // Another branch may give these valid values.

@@ -1,6 +1,6 @@
-//! Lets a large bulk skip a second parse after a change of the definition that does not concern it.
+//! Lets a bulk skip a second parse after a change of the definition that does not concern it.
 //!
-//! A parse can take longer than the interval at which other clients add fields, and would then never be current.
+//! A parse or a transfer can take longer than the interval at which other clients add fields, and would then never be current.
 //!
 //! Invariant: the operations are sent with a later definition only if parsing them with it would encode the same ones.
 
@@ -15,8 +15,6 @@ use tokio::sync::OnceCell;
 
 use crate::dispatch::Api;
 
-/// A smaller body is parsed again in less time than a change of the catalog takes.
-const MIN_BODY_BYTES: usize = 1 << 20;
 /// The bits that one key sets in a [`KeySet`].
 const BITS_PER_KEY: u64 = 4;
 
@@ -73,12 +71,12 @@ pub(super) struct ParsedBody {
 }
 
 impl ParsedBody {
-    pub fn from_large_body(body: &Bytes, names: Vec<(String, IndexId)>) -> Option<Self> {
-        (body.len() >= MIN_BODY_BYTES).then(|| Self {
-            body: body.clone(),
+    pub fn new(body: Bytes, names: Vec<(String, IndexId)>) -> Self {
+        Self {
+            body,
             names,
             keys: OnceCell::new(),
-        })
+        }
     }
 
     /// Returns the current form of `index`, if the operations that were encoded for `index` are valid for that.

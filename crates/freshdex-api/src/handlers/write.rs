@@ -72,11 +72,11 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         let indexes;
         let mut names = Vec::new();
         (bulk, indexes) = parse_bulk(request, lookup, bulk, &body, &mut names).await?;
-        let parsed_body = ParsedBody::from_large_body(&body, names);
+        let parsed_body = ParsedBody::new(body.clone(), names);
         let item_count = bulk.get_item_count();
         let batches = &mut bulk.batches[results.len()..];
         let preparations = (batches.iter_mut().zip(indexes))
-            .map(|(batch, index)| prepare_index(api, lookup, index, batch, parsed_body.as_ref()));
+            .map(|(batch, index)| prepare_index(api, lookup, index, batch, Some(&parsed_body)));
         let mut indexes = join_all(preparations).await;
         // The next parse may group the items differently, so none is committed before it.
         if let Some(outdated) = indexes.iter().find(|index| is_outdated(index)).cloned()
@@ -87,7 +87,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         }
         let commits = batches.iter_mut().zip(indexes).map(async |(batch, index)| {
             let batch_bytes = body.len() * batch.get_item_count() / item_count;
-            send_batch(request, &index?, batch, batch_bytes, parsed_body.as_ref()).await
+            send_batch(request, &index?, batch, batch_bytes, Some(&parsed_body)).await
         });
         results.extend(join_all(commits).await);
         if !results.iter().any(is_outdated) || !lookup.start_repetition() {

@@ -107,12 +107,14 @@ impl Batch {
             ),
             Target::Unresolved { .. } => (0, 0),
         };
+        let is_upgrading =
+            matches!(target, Target::Index(_, semantics) if semantics < SemanticsVersion::V3);
         Self {
             target,
             items: Vec::with_capacity(item_count),
             keys: String::with_capacity(item_count * 20),
             shard_positions: Vec::new(),
-            new_fields: NewFields::new(mappings_bytes),
+            new_fields: NewFields::new(mappings_bytes, is_upgrading),
             needs_index: false,
             may_refuse_request: true,
             buffers: vec![ShardBuffer::default(); shard_count],

@@ -16,7 +16,7 @@ use freshdex_core::{ErrorKind, Result, Schema, Version};
 use freshdex_flow::Credit;
 use freshdex_script::{Interpreter, RowMetadata};
 
-use super::{Action, InlineScript, validate_document};
+use super::{Action, InlineScript, RowRequest, validate_document};
 
 /// After this many bytes of rows and of scripts' work, the further items of a batch are evaluated without sources.
 const MAX_WORK_BYTES: usize = 128 << 20;
@@ -25,6 +25,8 @@ const MAX_WORK_BYTES: usize = 128 << 20;
 pub struct StoredRows {
     /// The index that they were read from. The name in the request can move to another.
     pub index_id: IndexId,
+    /// What was read. A later parse can extend it.
+    pub request: RowRequest,
     pub documents: BTreeMap<String, Option<Document>>,
     /// The `_version` of the remembered deletes of missing rows, if they were requested.
     pub deleted_versions: BTreeMap<String, u64>,
@@ -166,10 +168,24 @@ impl DryRun {
         if new_fields.is_empty() {
             return Ok(None);
         }
-        Ok(match self.evaluate_item(schema, item).outcome {
-            Outcome::Applied { written_json, .. } => Some(written_json),
+        Ok(self.evaluate_written_json(schema, item))
+    }
+
+    /// Returns what `item`, whose work is already counted, writes with `schema`.
+    pub fn evaluate_written_json(
+        &mut self,
+        schema: &Schema,
+        item: ItemRequest<'_>,
+    ) -> Option<String> {
+        let work_bytes = self.work_bytes;
+        let outcome = self.evaluate_item(schema, item).outcome;
+        self.work_bytes = work_bytes;
+        match outcome {
+            Outcome::Applied { written_json, .. } if work_bytes <= MAX_WORK_BYTES => {
+                Some(written_json)
+            }
             _ => None,
-        })
+        }
     }
 
     /// Records that `item` is sent.

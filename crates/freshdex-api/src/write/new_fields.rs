@@ -29,10 +29,13 @@ const MAX_STORED_PATH_COUNT: usize = 1 << 16;
 /// Beyond this many members, whole sources are read.
 const MAX_READ_MEMBER_COUNT: usize = 64;
 
+/// The limit of [`NewFields::find_stable_result`].
+const MAX_MAPPING_ROUND_COUNT: usize = 4;
+
 type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> EncodingResult;
 
 /// The rows that must be read before a batch is parsed again.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct RowRequest {
     pub keys: BTreeSet<String>,
     /// Those of `keys` that a script with an unmapped value changes. Their sources are read first.
@@ -77,7 +80,9 @@ pub struct NewFields {
     pub documents: Vec<Vec<NewField>>,
     /// An upper bound for the size of the mapping with `documents`.
     mappings_bytes: usize,
-    /// `None` if the rows have been read, or if each update is known to be applied.
+    /// Whether the coordinator may run an earlier release, which resolves each `copy_to` as it adds the field.
+    requires_copy_order: bool,
+    /// Includes the request of the stored rows. `None` if each update is known to be applied.
     row_request: Option<RowRequest>,
     pub(super) dry_run: Option<Box<DryRun>>,
 }
@@ -87,8 +92,9 @@ fn is_unmapped(result: &EncodingResult) -> bool {
 }
 
 impl NewFields {
-    pub fn new(mappings_bytes: usize) -> Self {
+    pub fn new(mappings_bytes: usize, requires_copy_order: bool) -> Self {
         Self {
+            requires_copy_order,
             mappings_bytes,
             ..Self::default()
         }
@@ -96,7 +102,8 @@ impl NewFields {
 
     /// Lets the rows decide which values of an update are mapped. Without `stored_rows`, they are requested.
     pub fn use_stored_rows(&mut self, stored_rows: Option<Arc<StoredRows>>) {
-        self.row_request = stored_rows.is_none().then(RowRequest::default);
+        let request = stored_rows.as_ref().map(|rows| rows.request.clone());
+        self.row_request = Some(request.unwrap_or_default());
         self.dry_run = stored_rows.map(|rows| Box::new(DryRun::new(rows)));
     }
 
@@ -104,8 +111,11 @@ impl NewFields {
         Some(self.dry_run.as_ref()?.stored_rows.clone())
     }
 
+    /// Returns the request, unless the stored rows satisfy it.
     pub fn take_row_request(&mut self) -> Option<RowRequest> {
-        self.row_request.take_if(|request| !request.keys.is_empty())
+        let previous = (self.dry_run.as_ref()).map(|dry_run| &dry_run.stored_rows.request);
+        self.row_request
+            .take_if(|request| !request.keys.is_empty() && previous != Some(request))
     }
 
     /// Calls `encode` with a schema that maps the values that `item` writes.
@@ -176,6 +186,12 @@ impl NewFields {
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
         let evaluation =
             (dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
+        let stable_json = match (&evaluation, &mut dry_run) {
+            (Some(evaluation), Some(dry_run)) if !is_mapped && has_script(item) => {
+                self.find_stable_result(schema, item, &evaluation.outcome, dry_run)
+            }
+            _ => None,
+        };
         let form = match evaluation
             .as_ref()
             .map(|evaluation| &evaluation.outcome)
@@ -191,7 +207,7 @@ impl NewFields {
                 },
             )?,
             Some(Outcome::Refused) => encode_mapped_parts(
-                current_schema,
+                self.extended_schema.as_deref().unwrap_or(schema),
                 UpdateForm::from_failing_condition(item.condition),
                 encode,
             )?,
@@ -202,10 +218,10 @@ impl NewFields {
                 schema,
                 |schema, new_fields| {
                     let final_json = match dry_run.as_mut().filter(|_| !has_row) {
-                        Some(dry_run) => {
+                        Some(dry_run) if stable_json.is_none() => {
                             dry_run.map_dotted_input(schema, item, written_json, new_fields)?
                         }
-                        None => None,
+                        _ => stable_json,
                     };
                     let written_json = final_json.as_ref().unwrap_or(written_json);
                     schema.add_fields_of(&JsonValue::parse_source(written_json)?, new_fields)?;
@@ -236,7 +252,59 @@ impl NewFields {
         Ok(form)
     }
 
-    /// Returns whether the row of `item` is read before its fields are mapped.
+    /// Returns the JSON that the script of `item` writes once exactly the fields of that JSON are added, if there is one.
+    /// It can differ from `outcome`, because a script sees a dotted key as a path only if that is mapped.
+    fn find_stable_result(
+        &mut self,
+        schema: &Schema,
+        item: ItemRequest<'_>,
+        outcome: &Outcome,
+        dry_run: &mut DryRun,
+    ) -> Option<String> {
+        let Outcome::Applied {
+            has_row,
+            written_json,
+        } = outcome
+        else {
+            return None;
+        };
+        // Invariant: the script writes `json` if `fields` are added.
+        let (mut fields, mut json) = (Vec::new(), written_json.clone());
+        if !has_row {
+            let nested_json = self.run_tentative_change(schema, |schema| {
+                dry_run.map_dotted_input(schema, item, &json, &mut fields)
+            });
+            json = nested_json.ok()?.unwrap_or(json);
+        }
+        for _ in 0..MAX_MAPPING_ROUND_COUNT {
+            let previous_fields = std::mem::take(&mut fields);
+            json = self.run_tentative_change(schema, |schema| {
+                let document = JsonValue::parse_source(&json).ok()?;
+                schema.add_fields_of(&document, &mut fields).ok()?;
+                match fields == previous_fields {
+                    true => Some(json),
+                    false => dry_run.evaluate_written_json(schema, item),
+                }
+            })?;
+            if fields == previous_fields {
+                return Some(json);
+            }
+        }
+        None
+    }
+
+    /// Runs `change` on the extended schema, and reverts it.
+    fn run_tentative_change<T>(
+        &mut self,
+        schema: &Schema,
+        change: impl FnOnce(&mut Schema) -> T,
+    ) -> T {
+        let schema = (self.extended_schema).get_or_insert_with(|| Box::new(schema.clone()));
+        let (Ok(value) | Err(value)) = schema.apply_change(|schema| Err(change(schema)));
+        value
+    }
+
+    /// Returns whether the row of `item` must still be read before its fields are mapped.
     fn request_row(&mut self, schema: &Schema, item: ItemRequest<'_>) -> bool {
         let Some(request) = self
             .row_request
@@ -259,7 +327,8 @@ impl NewFields {
         if let Some(Ok(inline)) = parts.script.map(InlineScript::parse_value) {
             request.add_script(schema, item, &inline.script);
         }
-        true
+        (self.dry_run.as_ref())
+            .is_none_or(|dry_run| !dry_run.stored_rows.documents.contains_key(item.key))
     }
 
     /// Maps the values of a row that were stored without a mapping. It skips a value that the mapping refuses, and fails
@@ -310,6 +379,10 @@ impl NewFields {
         let mut mappings_bytes = self.mappings_bytes;
         let value = schema.apply_change(|schema| {
             let result = add_fields(schema, &mut new_fields)
+                .and_then(|()| match self.requires_copy_order {
+                    true => NewField::check_copy_order(&new_fields),
+                    false => Ok(()),
+                })
                 .and_then(|()| NewField::reserve_size(&new_fields, &mut mappings_bytes));
             encode(result.map(|()| &*schema))
         })?;
@@ -342,6 +415,12 @@ fn collect_scalars<'a>(
         }
         _ => scalars.entry(path.to_owned()).or_default().push(value),
     }
+}
+
+fn has_script(item: ItemRequest<'_>) -> bool {
+    item.action == Action::Update
+        && JsonValue::parse_source(item.source)
+            .is_ok_and(|body| body.find_member("script").is_some())
 }
 
 /// Returns whether `item` is an update that writes only one of two documents.

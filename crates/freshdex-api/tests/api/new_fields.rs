@@ -1,5 +1,6 @@
 //! Updates with unmapped values whose row changes between the gateway's read and the commit.
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::OperationStatus;
 use serde_json::{Value, json};
 
@@ -75,4 +76,23 @@ async fn bulk_item_whose_row_appears_before_the_commit_is_not_answered_from_the_
         json!([true, 429])
     );
     assert_eq!(server.lock_state().batches, [["missing Update None ()"]]);
+}
+
+#[tokio::test]
+async fn copy_to_a_later_new_field_fails_only_its_item_during_an_upgrade() {
+    let server = TestServer::start().await;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    let rule = json!({"mapping": {"type": "text", "copy_to": ["all", "suggest"]}});
+    let body = json!({"mappings": {"dynamic_templates": [{"strings": rule}]}});
+    server
+        .send_request("PUT /dynamic", body.to_string())
+        .await
+        .expect_json(200);
+    let bulk = "{\"index\":{}}\n{}\n{\"index\":{}}\n{\"color\":\"red\"}\n";
+    let response = server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    assert_eq!(response["items"][0]["index"]["error"], Value::Null);
+    assert_eq!(response["items"][1]["index"]["status"], 400);
 }

@@ -235,8 +235,8 @@ async fn large_bulk_is_parsed_again_only_if_a_change_concerns_it() {
     }
 }
 
-/// Returns whether a large bulk that ends with `source` is parsed again after the addition of an unrelated field.
-async fn is_parsed_again(source: &str) -> bool {
+/// Returns whether a bulk that ends with `source` and `padding_bytes` spaces is parsed again after the addition of an unrelated field.
+async fn is_parsed_again(source: &str, padding_bytes: usize) -> bool {
     let server = start_server().await;
     let mut has_added_field = false;
     server.lock_state().call_hook = Some(Box::new(move |state| {
@@ -245,7 +245,7 @@ async fn is_parsed_again(source: &str) -> bool {
         }
     }));
     let bulk = format!("{{\"index\":{{}}}}\n{{\"price\":1}}\n{{\"create\":{{}}}}\n{source}\n")
-        + &" ".repeat(1 << 20);
+        + &" ".repeat(padding_bytes);
     server
         .send_request("POST /live/_bulk", &bulk)
         .await
@@ -257,8 +257,13 @@ async fn is_parsed_again(source: &str) -> bool {
 
 #[tokio::test]
 async fn large_bulk_with_a_malformed_line_is_not_parsed_again_after_an_unrelated_field() {
-    assert!(!is_parsed_again("{}").await);
-    assert!(!is_parsed_again("{").await);
+    assert!(!is_parsed_again("{}", 1 << 20).await);
+    assert!(!is_parsed_again("{", 1 << 20).await);
+}
+
+#[tokio::test]
+async fn small_bulk_keeps_its_generated_keys_after_an_unrelated_field() {
+    assert!(!is_parsed_again("{}", 0).await);
 }
 
 /// A second parse would refuse the bulk, because it checks the admission again.
@@ -359,8 +364,8 @@ async fn large_bulk_with_many_keys_is_not_parsed_again_after_an_unrelated_field(
         });
         Vec::from_iter(sources).join("\n{\"index\":{}}\n")
     };
-    assert!(!is_parsed_again(&format_sources(600)).await);
-    assert!(!is_parsed_again(&format_sources(700)).await);
+    assert!(!is_parsed_again(&format_sources(600), 1 << 20).await);
+    assert!(!is_parsed_again(&format_sources(700), 1 << 20).await);
 }
 
 #[tokio::test]

@@ -222,15 +222,8 @@ impl DynamicRules {
 
     /// Returns the `copy_to` targets of all templates.
     pub(super) fn list_copy_targets(&self) -> BTreeSet<String> {
-        let get_name = |target: &JsonValue<'_>| target.get_scalar_text().map(str::to_owned);
         (self.templates.iter())
-            .filter(|template| template.mapping_json.contains("copy_to"))
-            .filter_map(|template| {
-                JsonValue::parse_text(&template.mapping_json)
-                    .ok()?
-                    .remove_member("copy_to")
-            })
-            .flat_map(|targets| Vec::from_iter(targets.list_elements().iter().filter_map(get_name)))
+            .flat_map(|template| parse_copy_targets(&template.mapping_json))
             .collect()
     }
 
@@ -254,6 +247,29 @@ impl DynamicRules {
         }
         Ok(None)
     }
+}
+
+/// Returns the `copy_to` targets of a field's mapping and of its properties.
+pub(super) fn parse_copy_targets(mapping_json: &str) -> Vec<String> {
+    let mut targets = Vec::new();
+    if mapping_json.contains("copy_to")
+        && let Ok(root) = JsonValue::parse_text(mapping_json)
+    {
+        let mut mappings = vec![&root];
+        while let Some(mapping) = mappings.pop() {
+            let names =
+                (mapping.find_member("copy_to").into_iter()).flat_map(JsonValue::list_elements);
+            targets.extend(
+                names
+                    .filter_map(JsonValue::get_scalar_text)
+                    .map(str::to_owned),
+            );
+            if let Some(JsonValue::Object(properties)) = mapping.find_member("properties") {
+                mappings.extend(properties.iter().map(|(_, property)| property));
+            }
+        }
+    }
+    targets
 }
 
 impl Schema {

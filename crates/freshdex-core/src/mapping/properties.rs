@@ -96,7 +96,7 @@ impl<'a> SchemaBuilder<'a> {
         for target in self.schema.dynamic_rules.list_copy_targets() {
             if let Some(field_id) = self.schema.find_field(&target)
                 && usize::from(field_id) >= self.old_field_count
-                && self.schema.get_field(field_id).is_attribute()
+                && self.may_store_member_in_column(field_id)
                 && !target.contains('.')
             {
                 self.add_member(RESERVED_SOURCE_NAME);
@@ -106,6 +106,17 @@ impl<'a> SchemaBuilder<'a> {
                 });
             }
         }
+    }
+
+    /// Returns whether the column of `field_id` or of one of its multi-fields can be the only copy of its member.
+    fn may_store_member_in_column(&self, field_id: FieldId) -> bool {
+        let field = self.schema.get_field(field_id);
+        let is_text = field.is_indexed && matches!(field.kind, FieldKind::Text { .. });
+        let prefix = format!("{}.", field.name);
+        let mut later_fields = self.schema.fields.iter().skip(usize::from(field_id));
+        field.is_attribute()
+            || !is_text
+                && later_fields.any(|other| other.name.starts_with(&prefix) && other.is_attribute())
     }
 
     fn add_member(&mut self, name: &str) {

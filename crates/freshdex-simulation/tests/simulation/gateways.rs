@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
-use freshdex_core::catalog::Access;
+use freshdex_core::catalog::{Access, CatalogChange};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::pinned_index::PinnedIndex;
@@ -395,4 +395,32 @@ fn drain_does_not_wait_for_a_change_by_query_that_has_ended_during_a_partition()
         let result = tokio::time::timeout(20 * SECOND, drain).await;
         result.context("the drain waits for a change that has ended")
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unrelated new field aborts a batch in transit")]
+fn known_issue_batch_in_transit_is_aborted_by_an_unrelated_new_field() {
+    let is_aborted = std::sync::atomic::AtomicBool::new(false);
+    run_directed(1, TOPOLOGY, async |fixture| {
+        let (gateway, index) = (fixture.choose_other_node(), fixture.workload.index.clone());
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![index.definition.name.clone()],
+            mappings_json: json!({"properties": {"unrelated": {"type": "long"}}}).to_string(),
+        };
+        let machines = [gateway.process.machine, fixture.owner.process.machine];
+        let network = &fixture.workload.cluster.network;
+        for message_type in ["Prepare", "StatusRequests"].map(Some) {
+            let (from, to) = machines.split_at(1);
+            network.add_selective_fault(from, to, message_type, LinkFault::Hold, SECOND / 2);
+        }
+        let write = send_delete(&gateway, index, WriteOrigin::default());
+        let update = gateway.call_node(|node| async move { node.change_catalog(change).await });
+        update.await.context("the node is running")??;
+        is_aborted.store(write.await == Some(ErrorKind::OutdatedDefinition), Relaxed);
+        Ok(())
+    });
+    assert!(
+        !is_aborted.into_inner(),
+        "known issue: an unrelated new field aborts a batch in transit"
+    );
 }

@@ -38,7 +38,27 @@ async fn only_a_written_value_maps_a_field() -> Result<()> {
     };
     let noop_patch = update("old", json!({"doc": {"stock": 10}}));
     let copy_price = "ctx._source.price = ctx._source.offer?.price ?: 0";
+    let scripted_upsert = |text: &str, upsert: Value| {
+        let script = text.replace('$', "ctx._source");
+        update(
+            "new",
+            json!({"script": script, "scripted_upsert": true, "upsert": upsert}),
+        )
+    };
     let cases = [
+        (
+            scripted_upsert(
+                "$.price = $['offer.price'] ?: 0",
+                json!({"offer": {"price": 9.99}}),
+            ),
+            json!([[201], "float"]),
+        ),
+        (
+            update("old", json!({"doc": {"weight": 42}}))
+                + "{\"index\":{}}\n{\"weight\":\"heavy\",\"price\":1.5}\n"
+                + &patch_or_insert("new"),
+            json!([[200, 400, 201], "float"]),
+        ),
         (
             script("ctx.op = 'delete'") + &patch_or_insert("old"),
             json!([[200, 201], "float"]),
@@ -483,6 +503,20 @@ async fn script_adds_a_field_that_depends_on_its_row() -> Result<()> {
         ),
         ("$.offers = [[:], [:], ['p': 7]][$.stock]", "offers.p"),
         ("if ($.put('q', 7) != null) ctx.op = 'noop'", "q"),
+        (
+            "if ($.offers == null) $.offers = []; if ($.offers.size() > 0) $.offers[0].r = 7",
+            "offers.r",
+        ),
+        (
+            "$.offers = ['s': 7]; if ($.stock < 1) $.offers = ['price': 1]",
+            "offers.s",
+        ),
+        (
+            "$.offers = [[:], [:], ['t': 7]].remove($.stock)",
+            "offers.t",
+        ),
+        ("$.offers = $.raw", "offers.count"),
+        ("$.putAll($.raw)", "count"),
     ] {
         client.post_json("/shop/_doc/1", &source).await?;
         let body = json!({"script": script.replace('$', "ctx._source")});
@@ -672,5 +706,19 @@ async fn dynamic_template_copies_to_a_top_level_field_that_has_rows() -> Result<
             );
         }
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overwritten_dotted_key_of_an_upsert_decides_no_type() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", json!({})).await?;
+    let script = "ctx._source.offer = ['price': 9.99]";
+    let body = json!({"script": script, "scripted_upsert": true, "upsert": {"offer.price": 0}});
+    client.post_json("/shop/_update/1", body).await?;
+    let body = json!({"query": {"range": {"offer.price": {"gt": 9.5}}}});
+    assert_eq!(client.post_json("/shop/_count", body).await?["count"], 1);
     Ok(())
 }

@@ -1,0 +1,17 @@
+# A template's first `copy_to` was refused for some targets (open for `{name}`)
+
+The scripts tester found it. A document got 400 although its top-level target was mapped with the template, if the `copy_to` was within `properties`,
+if the target was unindexed and had a `keyword` multi-field, or if it was named with `{name}`.
+
+**Cause.** The reservation of targets read only a template's outermost `copy_to`, with its placeholders, and ignored the target's multi-fields.
+
+**Fix.** It now reads `properties` and checks the multi-fields.
+
+**Test.** `template_copies_from_a_property_and_to_an_unindexed_target`.
+
+**Cost.** Those targets are no longer stored only in their columns; not measured.
+
+**Open.** No fix was tried for these two, which `tests/known_issues/test_copy_targets.py` shows:
+
+- A target with `{name}` is not reserved. Matching it as a pattern would reserve every top-level field for a plain `{name}`.
+- A `strict` mapping accepts the key of the reserved member, U+FDD1 `copy_to`, because that counts as mapped.
