@@ -9,3 +9,4 @@
 **Test.** `kill_far_above_the_limit_counts_only_if_it_is_prompt` failed before the fix.
 
 **Cost.** The kills of a watchdog that takes longer do not count. An ordinary kill within those 0.5 s, or within 5 s with a heap within 1/16 of the limit, still counts, because it looks the same as enforcement.
+This fix caused [a crash loop](new-shared-machine-crash-loop.md), so the 0.5 s now start only when the index is idle.

@@ -16,6 +16,7 @@ const WINDOW_FRACTION: f64 = 1.0 / 8.0;
 /// A process that survives this long without growth, or above a limit that nothing enforces, is not about to be killed.
 pub(super) const SURVIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Whatever enforces a limit kills a process within `ENFORCEMENT_TIMEOUT` once it exceeds that by this fraction.
+/// The enforced limit can be higher than the configured one, so the timeout starts only when the index's jobs have ended.
 const MAX_EXCESS_FRACTION: f64 = 1.0 / 16.0;
 const ENFORCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -26,6 +27,8 @@ struct IndexGrowth {
     /// The index's fraction of the recent growth.
     share: f64,
     last_growth_time: Time,
+    /// When its jobs last held allocations or grew the heap.
+    last_active_time: Time,
 }
 
 #[derive(Default)]
@@ -47,6 +50,7 @@ impl GrowthAttribution {
             attributed_bytes: 0.0,
             share: 0.0,
             last_growth_time: Time::ZERO,
+            last_active_time: Time::ZERO,
         };
         self.indexes.insert(index_id, growth);
     }
@@ -70,17 +74,18 @@ impl GrowthAttribution {
         }
         let is_recent = |time: Time| now.saturating_sub(time) < SURVIVAL_TIMEOUT;
         let is_exhausted = (usage.free_bytes as f64) < total_bytes * MIN_FREE_FRACTION
-            && self.last_free_time.is_some_and(is_recent)
-            && now.saturating_sub(self.last_compliant_time) < ENFORCEMENT_TIMEOUT;
+            && self.last_free_time.is_some_and(is_recent);
         let growing_indexes = self
             .indexes
             .iter()
             .filter(|(_, index)| is_recent(index.last_growth_time));
         // Requests cause most of the other growth.
         let total_share: f64 = growing_indexes.clone().map(|(_, index)| index.share).sum();
-        let (&index_id, _) =
+        let (&index_id, index) =
             growing_indexes.max_by(|left, right| left.1.share.total_cmp(&right.1.share))?;
-        (is_exhausted && total_share >= 0.5).then_some(index_id)
+        let excess_time = self.last_compliant_time.max(index.last_active_time);
+        let is_kill_expected = now.saturating_sub(excess_time) < ENFORCEMENT_TIMEOUT;
+        (is_exhausted && is_kill_expected && total_share >= 0.5).then_some(index_id)
     }
 
     /// An allocation becomes resident only when it is written, so it can explain growth for as long as its job runs.
@@ -106,6 +111,9 @@ impl GrowthAttribution {
             index.attributed_bytes = (running_bytes - pending_bytes + index_growth_bytes).max(0.0);
             if index_growth_bytes > 0.0 {
                 index.last_growth_time = now;
+            }
+            if index_growth_bytes > 0.0 || running_bytes > 0.0 {
+                index.last_active_time = now;
             }
         }
     }

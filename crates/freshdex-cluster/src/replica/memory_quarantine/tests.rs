@@ -104,6 +104,22 @@ fn kill_far_above_the_limit_counts_only_if_it_is_prompt() {
 }
 
 #[test]
+fn kill_far_above_the_limit_counts_while_the_index_allocates() {
+    let scenarios: [fn(&TestProcess); 3] = [
+        |process| _ = process.allocate_memory(1, 4 * TOTAL_MIB),
+        |process| (0..40).for_each(|_| _ = process.allocate_memory(1, 100)),
+        |process| {
+            process.run_job(1, 2 * TOTAL_MIB, || {
+                process.advance_time(Duration::from_secs(1))
+            })
+        },
+    ];
+    for (index, scenario) in scenarios.into_iter().enumerate() {
+        assert_eq!(list_quarantined(2, scenario), [1], "scenario {index}");
+    }
+}
+
+#[test]
 fn other_kills_and_clean_stops_quarantine_nothing() {
     let scenarios: [fn(&TestProcess); 6] = [
         |process| _ = process.allocate_memory(1, 900),
