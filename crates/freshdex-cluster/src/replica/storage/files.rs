@@ -145,14 +145,7 @@ impl ShardFiles {
         let window = &Semaphore::new(WINDOW_SHARE_COUNT);
         let upload_chunk = |(path, content): (String, Bytes)| async move {
             let _shares = window.acquire_many(count_shares(content.len())).await;
-            let store = self.store.with_pacing_rate(limit.get_pacing_rate());
-            limit
-                .run_transfer(
-                    Direction::Upload,
-                    content.len(),
-                    store.put_object(&path, content),
-                )
-                .await
+            self.upload_chunk(&path, content, limit).await
         };
         stream::iter(chunks)
             .for_each_concurrent(WINDOW_SHARE_COUNT, upload_chunk)
@@ -188,7 +181,59 @@ impl ShardFiles {
         }
         tracing::warn!(path, "object is missing; uploading it again from the cache");
         let limit = TransferLimit::for_background(&host.transfer_throttle);
-        self.upload_files(std::slice::from_ref(file), &limit).await
+        self.upload_verified_chunks(file, &limit).await
+    }
+
+    /// Unlike [`Self::upload_files`], sends no altered byte, because a manifest already names the objects of `file`.
+    async fn upload_verified_chunks(
+        &self,
+        file: &FileReference,
+        limit: &TransferLimit,
+    ) -> Result<()> {
+        let (cache, reference) = (self.cache.clone(), file.clone());
+        let compute_checksums = move || {
+            let content = cache
+                .open_file(&reference.name)
+                .map_err(convert_cache_error)?;
+            let mut file_hasher = crc32fast::Hasher::new();
+            let mut chunks = Vec::new();
+            for chunk in content.chunks(CHUNK_BYTES) {
+                let mut hasher = crc32fast::Hasher::new();
+                hasher.update(chunk);
+                file_hasher.combine(&hasher);
+                let expected = FileReference {
+                    name: reference.name.clone(),
+                    size_bytes: chunk.len() as u64,
+                    checksum: hasher.finalize(),
+                };
+                chunks.push((content.slice_ref(chunk), expected));
+            }
+            reference
+                .verify_checksum(content.len() as u64, file_hasher.finalize())
+                .map(|()| chunks)
+        };
+        let chunks = self.runtime.run_job(Pool::Flush, compute_checksums).await?;
+        let paths = self.locations.list_chunk_paths(file);
+        for (path, (chunk, expected)) in paths.into_iter().zip(chunks) {
+            let copy_chunk = move || {
+                let copy = Bytes::copy_from_slice(&chunk);
+                expected.verify_content(&copy).map(|()| copy)
+            };
+            let copy = self.runtime.run_job(Pool::Flush, copy_chunk).await?;
+            self.upload_chunk(&path, copy, limit).await;
+        }
+        Ok(())
+    }
+
+    async fn upload_chunk(&self, path: &str, content: Bytes, limit: &TransferLimit) {
+        let store = self.store.with_pacing_rate(limit.get_pacing_rate());
+        limit
+            .run_transfer(
+                Direction::Upload,
+                content.len(),
+                store.put_object(path, content),
+            )
+            .await
     }
 
     /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
@@ -363,6 +408,7 @@ mod tests {
     use freshdex_shard::MemoryFileStore;
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use std::os::unix::fs::FileExt;
 
     use super::*;
     use crate::flow::throttle::TransferThrottle;
@@ -414,6 +460,38 @@ mod tests {
             let round_count = start_time.elapsed().div_duration_f64(PUT_LATENCY) as u32;
             assert_eq!(round_count, expected_round_count, "{size_bytes}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repair_uploads_no_chunk_that_is_altered_meanwhile() {
+        let (files, cache) = create_files();
+        let content = vec![1; CHUNK_BYTES + 1];
+        let reference = FileReference {
+            name: "file".into(),
+            size_bytes: content.len() as u64,
+            checksum: crc32fast::hash(&content),
+        };
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&content, 0).unwrap();
+        // SAFETY: the file keeps its size. Its bytes change under the mapping, which is the fault under test.
+        let mapping = unsafe { memmap2::Mmap::map(&file) }.unwrap();
+        cache.insert_file("file", Bytes::from_owner(mapping));
+        let limit = TransferLimit::for_background(&Arc::new(TransferThrottle::new()));
+        files
+            .upload_verified_chunks(&reference, &limit)
+            .await
+            .unwrap();
+
+        let alter_file = async {
+            tokio::time::sleep(PUT_LATENCY / 2).await;
+            file.write_all_at(&[0], CHUNK_BYTES as u64).unwrap();
+        };
+        let (result, ()) =
+            tokio::join!(files.upload_verified_chunks(&reference, &limit), alter_file);
+        assert!(result.is_err());
+        let paths = files.locations.list_chunk_paths(&reference);
+        let stored_chunk = files.store.get_object(&paths[1], 1).await;
+        assert_eq!(stored_chunk.unwrap().value[..], [1]);
     }
 
     #[tokio::test(start_paused = true)]
