@@ -24,8 +24,7 @@ Always copying the indexes: nodes whose indexes exceed their memory would stop w
 
 **The scrubber skips files that only a pinned snapshot has.** That let a point in time return wrong hits for as long as it lived. No answer depends on the scrubber now, so it is unchanged.
 
-**What remains.**
-- A payload's checksum has 16 bits. It finds every single flipped bit, and misses other damage once in 65,521. It is verified once per use, so it misses a change between the verification and the decoding.
+**Later finds.** The payload checksum [missed pairs of flipped bits](new-two-bits-pass-payload-checksum.md) and [a change after its verification](new-payload-changes-after-verification.md), and a [released copy](new-released-copy-is-unverified.md) was read unverified.
 
 **Tests.** `altered_source_reaches_no_answer_export_or_update_by_query`, `altered_vector_is_not_scored`, `altered_posting_deletes_no_row` and
 `search_is_unaffected_by_an_altered_or_truncated_file_that_fits_into_memory` failed before the fix. The two older tests of flipped bits now run with `--memory-mib=1`, because a node with copies never sees the flip.

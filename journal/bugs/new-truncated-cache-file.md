@@ -11,4 +11,4 @@ Invalidating only the file's replica was rejected on paper: a merge reads row re
 **Tests.** `node_repairs_truncated_files_beyond_memory_and_keeps_running` failed before the fix. `only_a_fault_in_a_registered_mapping_is_handled` covers the handler. A real read error of a disk raises the same signal, and was not tried.
 
 **Cost.** All replicas of the node are opened again, and their pinned snapshots are lost. A truncated marker records no crash until the next start.
-A file that changes between its verification and the end of its open can still make a decoder panic, which ends the node and loses nothing.
+A file that changes between its verification and the end of its open could still [end the node](new-truncation-during-open-aborts.md).

@@ -40,6 +40,14 @@ impl FileReference {
     }
 }
 
+/// Turns a panic of `load` into an error, because a file that changes while it is decoded can cause one. After an error,
+/// the caller drops whatever `load` has changed.
+pub(crate) fn contain_decoder_panic<T>(load: impl FnOnce() -> Result<T>) -> Result<T> {
+    freshdex_runtime::contain_panic(load).map_err(|_| {
+        Error::internal("decoding a local file panicked; it may have been truncated or altered")
+    })?
+}
+
 /// When the pages of an opened file are mapped.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Residency {

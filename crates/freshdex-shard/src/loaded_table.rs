@@ -10,6 +10,7 @@ use freshdex_core::{EntryId, Error, Result};
 use crate::directory::{
     DirectoryLoader, DirectoryUpdater, DirectoryWriter, StoredRecords, filter_record,
 };
+use crate::file_store::contain_decoder_panic;
 use crate::layout::{FamilyKind, Layout, ROWS_FAMILY, STATE_COLUMN};
 use crate::table::Table;
 use crate::text_removals::{OpenedFileTotals, TextChanges};
@@ -76,8 +77,10 @@ impl LoadedTable {
         let layout = self.directory_writer.get_directory().layout.clone();
         let table = Table::open(&layout, manifest, store, Some(&self.table))?;
         let previous = std::mem::replace(&mut self.table, Arc::new(table));
-        let changes = self.apply_new_records(&layout, store, &previous)?;
-        self.mark_text_files(&changes)?;
+        contain_decoder_panic(|| {
+            let changes = self.apply_new_records(&layout, store, &previous)?;
+            self.mark_text_files(&changes)
+        })?;
         while self.directory_writer.reclaim_garbage() > 0 {}
         let view = self.directory_writer.get_view();
         self.remembered_deletes.retain(|entry| {

@@ -91,10 +91,6 @@ impl<const N: usize> PackedTable<N> {
             .wrapping_add_unsigned(u64::from_le_bytes(bytes) & column.mask)
     }
 
-    pub fn get_content(&self) -> &Bytes {
-        &self.rows
-    }
-
     #[inline]
     pub fn get_row_bytes(&self, row_indexes: Range<usize>) -> &[u8] {
         &self.rows[row_indexes.start * self.row_bytes..][..row_indexes.len() * self.row_bytes]

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::context::{ShardContext, replace_schema};
 use crate::directory::{CommitPoint, DirectoryLoader, StoredRecords};
+use crate::file_store::contain_decoder_panic;
 use crate::layout::ROWS_FAMILY;
 use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
@@ -127,11 +128,13 @@ impl ShardOpener {
             .files
             .iter()
             .map(|file| file.open_resident_row_records(&*store));
-        let records = StoredRecords::locate_newest_records(
-            row_segments.collect(),
-            manifest.flushed.version,
-            manifest.hash_range,
-        )?;
+        let records = contain_decoder_panic(|| {
+            StoredRecords::locate_newest_records(
+                row_segments.collect(),
+                manifest.flushed.version,
+                manifest.hash_range,
+            )
+        })?;
         let loader = DirectoryLoader::new(layout, records);
         Ok(Self {
             definition,
@@ -160,7 +163,7 @@ impl ShardOpener {
 
     /// Like [`Self::finish_open`], but the result can advance to later manifests before the shard starts.
     pub fn finish_load(self) -> Result<PreloadedShard> {
-        let loaded = LoadedTable::new(self.table, self.loader)?;
+        let loaded = contain_decoder_panic(|| LoadedTable::new(self.table, self.loader))?;
         // Row records have no checksums of their own, and their files can have changed since they were fetched.
         for file in &loaded.table.families[ROWS_FAMILY].files {
             file.verify_content(ROWS_FAMILY, &*self.store)?;

@@ -9,7 +9,7 @@ use freshdex_core::{Error, Result, Version};
 use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
-use crate::file_store::{Residency, read_file};
+use crate::file_store::{Residency, contain_decoder_panic, read_file};
 use crate::layout::{Family, FamilyId, FamilyKind, Layout, ROWS_FAMILY};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::merge::FileEstimator;
@@ -216,12 +216,11 @@ impl TableFamily {
                 let tables = self
                     .list_symbol_tables()
                     .chain(previous.list_symbol_tables());
-                let mut segment = StoredSegment::open(content)?.share_symbol_table(tables);
-                segment.copy_state = copy_state.clone();
+                let mut segment = StoredSegment::open(content.clone())?.share_symbol_table(tables);
                 if !matches!(family.kind, FamilyKind::Rows) {
                     segment = segment
                         .scan_version_1_payloads()
-                        .with_entry_verifier(create_verifier);
+                        .with_verifier(create_verifier(content));
                 }
                 Source::Stored(StoredSource::Segment(Arc::new(segment)))
             }
@@ -311,7 +310,7 @@ impl Table {
             });
         let table = Self {
             manifest: manifest.clone(),
-            families: families.collect::<Result<_>>()?,
+            families: contain_decoder_panic(|| families.collect())?,
             packs,
             corruption,
         };

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use freshdex_core::export::{ExportCursor, ExportPage, ExportShard};
+use freshdex_core::integrity::run_repeatable_read;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::IndexId;
@@ -88,7 +89,10 @@ impl Request for ExportRequest {
                     Error::overloaded("the node has its limit of pending expensive queries")
                 })?;
                 let job = move || {
-                    let result = contain_panic(|| read_page(&snapshot, cursor));
+                    // A further read error in its files would invalidate the replicas that have been opened since.
+                    snapshot.verify_reads()?;
+                    let result =
+                        contain_panic(|| run_repeatable_read(|| read_page(&snapshot, cursor))?);
                     snapshot.verify_reads()?;
                     result.map_err(Error::internal)?
                 };

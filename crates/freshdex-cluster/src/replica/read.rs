@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
-use freshdex_core::integrity::run_verified_read;
+use freshdex_core::integrity::run_repeatable_read;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
@@ -214,7 +214,7 @@ impl PinnedRead {
             return Some(Err(error));
         }
         let result =
-            contain_panic(|| run_verified_read(|| self.run_time_slice(time_slice, is_abandoned)));
+            contain_panic(|| run_repeatable_read(|| self.run_time_slice(time_slice, is_abandoned)));
         let result = result.unwrap_or_else(|message| Err(Error::internal(message)));
         let reply = result.unwrap_or_else(|error| Some(Err(error)))?;
         Some(

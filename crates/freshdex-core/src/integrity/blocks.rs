@@ -4,15 +4,16 @@
 //! eviction. Each call of [`run_verified_read`] therefore verifies the blocks that it uses twice: before their first use,
 //! so that no decoder sees altered bytes, and at its end, in case they have changed meanwhile.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 
-use super::{CopyState, CorruptionState};
+use super::{CopyState, CorruptionState, RELEASED_COPY_COUNT};
 use crate::{Error, Result};
 
 /// The checksums take 1/256 of the size of the content.
@@ -31,6 +32,13 @@ fn compute_checksum(block: &[u8]) -> u32 {
 }
 
 impl BlockChecksums {
+    /// Iterates over the group index and the bit of each block of `bytes`, which are a part of the content.
+    fn list_blocks(&self, bytes: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+        let offset = bytes.as_ptr().addr() - self.content.as_ptr().addr();
+        (offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES))
+            .map(|index| (index / GROUP_BLOCK_COUNT, 1 << (index % GROUP_BLOCK_COUNT)))
+    }
+
     /// Verifies the blocks of a group whose bits are set in `mask`, and records a mismatch.
     fn verify_blocks(&self, group_index: usize, mut mask: u64) -> Result<()> {
         while mask != 0 {
@@ -54,14 +62,34 @@ type UsedBlocks = HashMap<(usize, usize), (Arc<BlockChecksums>, u64), FixedState
 thread_local! {
     /// `None` outside [`run_verified_read`].
     static USED_BLOCKS: RefCell<Option<UsedBlocks>> = const { RefCell::new(None) };
+    /// Set during a read that cannot be repeated if a copy is released.
+    static VERIFIES_COPIES: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs `read`, and fails if it has used an altered block on this thread. That is also recorded for the block's replica.
 ///
 /// A mismatch unwinds `read` without calling the panic hook, which keeps error paths out of the readers' inner loops.
+/// Copied files are verified too, because a copy can be released while `read` holds a slice of it.
 pub fn run_verified_read<T>(read: impl FnOnce() -> T) -> Result<T> {
+    track_used_blocks(true, read)
+}
+
+/// Like [`run_verified_read`], but skips copied files, and runs `read` a second time if any copy was released meanwhile.
+pub fn run_repeatable_read<T>(mut read: impl FnMut() -> T) -> Result<T> {
+    let released_count = RELEASED_COPY_COUNT.load(SeqCst);
+    let result = catch_unwind(AssertUnwindSafe(|| track_used_blocks(false, &mut read)));
+    if RELEASED_COPY_COUNT.load(SeqCst) == released_count {
+        return result.unwrap_or_else(|payload| resume_unwind(payload));
+    }
+    drop(result);
+    run_verified_read(read)
+}
+
+fn track_used_blocks<T>(verifies_copies: bool, read: impl FnOnce() -> T) -> Result<T> {
     let outer_blocks = USED_BLOCKS.replace(Some(UsedBlocks::default()));
+    let outer_verifies_copies = VERIFIES_COPIES.replace(verifies_copies);
     let result = catch_unwind(AssertUnwindSafe(read));
+    VERIFIES_COPIES.set(outer_verifies_copies);
     for ((_, group_index), (file, mask)) in USED_BLOCKS.replace(outer_blocks).into_iter().flatten()
     {
         file.verify_blocks(group_index, mask)?;
@@ -100,14 +128,34 @@ impl BlockVerifier {
         bytes
     }
 
-    /// Like [`Self::verify_bytes`], but calls `get_bytes` only if the file is not copied.
+    /// Like [`Self::verify_bytes`], but calls `get_bytes` only if the file needs verification.
     #[inline(always)]
     pub fn verify_lazily<'a>(&self, get_bytes: impl FnOnce() -> &'a [u8]) {
-        if let Some((copy_state, file)) = &self.0
-            && !copy_state.is_copied()
-        {
+        if let Some(file) = self.get_required_checksums() {
             verify_unused_blocks(file, get_bytes());
         }
+    }
+
+    /// Returns whether reads on this thread must verify the file.
+    #[inline(always)]
+    pub fn needs_verification(&self) -> bool {
+        self.get_required_checksums().is_some()
+    }
+
+    /// Verifies the blocks of `bytes` now, also outside [`run_verified_read`], and records a mismatch. It never unwinds.
+    #[inline]
+    pub fn has_intact_blocks(&self, bytes: &[u8]) -> bool {
+        let file = self.get_required_checksums().filter(|_| !bytes.is_empty());
+        file.is_none_or(|file| {
+            (file.list_blocks(bytes))
+                .all(|(group_index, bit)| file.verify_blocks(group_index, bit).is_ok())
+        })
+    }
+
+    #[inline(always)]
+    fn get_required_checksums(&self) -> Option<&Arc<BlockChecksums>> {
+        let (copy_state, file) = self.0.as_ref()?;
+        (!copy_state.is_copied() || VERIFIES_COPIES.get()).then_some(file)
     }
 }
 
@@ -117,9 +165,7 @@ fn verify_unused_blocks(file: &Arc<BlockChecksums>, bytes: &[u8]) {
         let Some(used_blocks) = used_blocks.as_mut().filter(|_| !bytes.is_empty()) else {
             return;
         };
-        let offset = bytes.as_ptr().addr() - file.content.as_ptr().addr();
-        for index in offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES) {
-            let (group_index, bit) = (index / GROUP_BLOCK_COUNT, 1 << (index % GROUP_BLOCK_COUNT));
+        for (group_index, bit) in file.list_blocks(bytes) {
             let entry = used_blocks.entry((Arc::as_ptr(file).addr(), group_index));
             let (_, used_mask) = entry.or_insert_with(|| (file.clone(), 0));
             if let Err(error) = file.verify_blocks(group_index, bit & !*used_mask) {

@@ -1,7 +1,7 @@
 //! Keeps the bytes of a file that has changed on the disk out of answers.
 //!
 //! A *copied* file is in the process's own memory and has been verified there, so its readers check nothing. Readers of
-//! any other file verify each payload, and each block of an index that they use. Whoever finds a mismatch records it,
+//! any other file verify each block that they use. Whoever finds a mismatch records it,
 //! and no answer of that replica counts from then on.
 
 mod blocks;
@@ -9,11 +9,12 @@ mod blocks;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-pub use blocks::{BlockVerifier, run_verified_read};
+pub use blocks::{BlockVerifier, run_repeatable_read, run_verified_read};
 
 use crate::{Error, Result};
 
 static READ_ERROR_COUNT: AtomicU64 = AtomicU64::new(0);
+static RELEASED_COPY_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Invalidates every open replica of the process, because a mapped file is unreadable. It is async-signal-safe.
 pub fn record_read_error() {
@@ -55,8 +56,11 @@ impl CopyState {
         self.0.load(SeqCst)
     }
 
+    /// Clear the state before the file's own pages replace the copy.
     pub fn set_copied(&self, is_copied: bool) {
-        self.0.store(is_copied, SeqCst);
+        if self.0.swap(is_copied, SeqCst) && !is_copied {
+            RELEASED_COPY_COUNT.fetch_add(1, SeqCst);
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use super::{
     BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId,
     Stamp, get_block, hash_key, hash_keyword,
 };
+use crate::file_store::contain_decoder_panic;
 use crate::layout::{AttributeId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN};
 use crate::memory::{ReplacedWords, ThinBytes, prefetch_bytes};
 use crate::stored::StoredSegment;
@@ -217,7 +218,8 @@ impl<R: RowRecords> DirectoryLoader<R> {
             }
             let row_ids = start as RowId..row_id_bound.min(start + RANGE_ROW_COUNT) as RowId;
             let mut summary = RangeSummary::default();
-            let result = self.load_range(row_ids, &mut arena, &mut summary);
+            let result =
+                contain_decoder_panic(|| self.load_range(row_ids, &mut arena, &mut summary));
             let mut shared = self.shared.lock();
             for words in summary.replaced_words {
                 shared.writer.retire_garbage(Garbage::Words(words));

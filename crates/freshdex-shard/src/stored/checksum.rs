@@ -42,6 +42,13 @@ pub enum VerifiedPart {
 }
 
 impl VerifiedPart {
+    pub fn select_bytes(self, payload: &[u8]) -> &[u8] {
+        match self {
+            Self::Length => &payload[..payload.len().min(HEADER_BYTES)],
+            Self::Content => payload,
+        }
+    }
+
     #[inline]
     pub fn matches_checksum(self, version: Version, payload: &[u8], checksum: u32) -> bool {
         match (self, compute_header_checksum(version, payload)) {

@@ -9,6 +9,8 @@ mod delta;
 mod memtable;
 mod node_key;
 mod segment;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -60,11 +62,11 @@ impl EntryPosition<'_> {
 }
 
 impl StoredSource {
-    /// Returns the segment if its bytes are those of a file on the disk.
+    /// Returns the segment if its bytes can be those of a file on the disk.
     #[inline]
     fn get_uncopied_segment(&self) -> Option<&StoredSegment> {
         match self {
-            Self::Segment(segment) if !segment.copy_state.is_copied() => Some(segment),
+            Self::Segment(segment) if segment.get_verifier().needs_verification() => Some(segment),
             _ => None,
         }
     }
@@ -72,10 +74,12 @@ impl StoredSource {
     /// Returns false if the entry with `version`, which this source has had, has changed in its file.
     #[inline]
     pub fn has_intact_payload(&self, version: Version) -> bool {
-        self.get_uncopied_segment().is_none()
-            || self
-                .find_verified_payload(version, VerifiedPart::Content)
+        self.get_uncopied_segment().is_none_or(|segment| {
+            // The caller reads the file itself, so the blocks are verified again at the end of its read.
+            self.find_verified_payload(version, VerifiedPart::Content)
+                .map(|payload| segment.get_verifier().verify_bytes(payload))
                 .is_some()
+        })
     }
 
     #[inline]
@@ -268,7 +272,10 @@ impl StoredSources {
     pub fn read_payload<'a>(&'a self, version: Version, arena: &'a Bump) -> Option<&'a [u8]> {
         let source = self.find_source(version)?;
         let payload = source.find_verified_payload(version, VerifiedPart::Content)?;
-        Some(source.decode_payload(payload, arena))
+        match source {
+            StoredSource::Memtable(_) => Some(payload),
+            StoredSource::Segment(segment) => segment.copy_payload(payload, arena),
+        }
     }
 
     /// Returns the length of the result of [`Self::read_payload`] without decoding it.

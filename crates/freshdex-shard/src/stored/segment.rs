@@ -13,7 +13,6 @@ use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 use super::checksum::{VerifiedPart, compute_checksum};
 use super::{MAX_SPECULATIVE_READ_BYTES, SymbolTable};
-use crate::CopyState;
 use crate::file_store::FileTrailer;
 use crate::layout::{FamilyId, ROWS_FAMILY};
 use crate::memory::prefetch_line;
@@ -67,8 +66,7 @@ pub struct StoredSegment {
     bucket_shift: u32,
     mean_payload_bytes: i64,
     size_bytes: u64,
-    pub copy_state: CopyState,
-    /// Covers `entries`, because the checksum of a payload omits its row id.
+    /// Covers the whole file, because the checksum of a payload omits its row id, and two flipped bits can cancel in it.
     verifier: BlockVerifier,
 }
 
@@ -115,17 +113,18 @@ impl StoredSegment {
             bucket_shift,
             mean_payload_bytes,
             size_bytes,
-            copy_state: CopyState::default(),
             verifier: BlockVerifier::default(),
         };
         (bucket_shift < Version::BITS).then_some(segment)
     }
 
-    pub fn with_entry_verifier(self, create_verifier: impl FnOnce(Bytes) -> BlockVerifier) -> Self {
-        Self {
-            verifier: create_verifier(self.entries.get_content().clone()),
-            ..self
-        }
+    pub fn with_verifier(self, verifier: BlockVerifier) -> Self {
+        Self { verifier, ..self }
+    }
+
+    #[inline]
+    pub fn get_verifier(&self) -> &BlockVerifier {
+        &self.verifier
     }
 
     /// Computes the checksums and the longest payload of a file of version 1. Call it right after the file has been verified.
@@ -176,8 +175,27 @@ impl StoredSegment {
         if matches!(part, VerifiedPart::Content) && payload.len() > MAX_SPECULATIVE_READ_BYTES {
             self.payload_region.prefetch_pages(payload);
         }
-        part.matches_checksum(self.get_version(ordinal), payload, checksum)
-            .then_some(payload)
+        let index = ordinal as usize;
+        let has_intact_blocks = || {
+            let entries = self
+                .entries
+                .get_row_bytes(index.saturating_sub(1)..index + 1);
+            self.verifier.has_intact_blocks(entries)
+                && self.verifier.has_intact_blocks(part.select_bytes(payload))
+        };
+        (part.matches_checksum(self.get_version(ordinal), payload, checksum)
+            && (!self.verifier.needs_verification() || has_intact_blocks()))
+        .then_some(payload)
+    }
+
+    /// Decodes a verified `payload` into `arena`, where the disk cannot alter it. Returns `None` if it has changed meanwhile.
+    #[inline]
+    pub fn copy_payload<'a>(&self, payload: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {
+        let mut decoded = self.decode_payload(payload, arena);
+        if payload.as_ptr_range().contains(&decoded.as_ptr()) {
+            decoded = arena.alloc_slice_copy(decoded);
+        }
+        self.verifier.has_intact_blocks(payload).then_some(decoded)
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use freshdex_core::Timestamp;
 use freshdex_core::operation::OperationKind;
-use freshdex_shard::{FileStore, MergeGoal};
+use freshdex_shard::{FileStore, MergeGoal, ShardOpener, ShardOptions};
 use rand::distr::Alphanumeric;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -152,4 +152,28 @@ fn training_and_reencoding_verify_the_stored_vectors() {
     for file in index_files {
         assert!(refused_outputs.contains(&file.name), "{}", file.name);
     }
+}
+
+#[test]
+fn load_fails_if_row_records_become_zeros_meanwhile() {
+    let mut shard = TestShard::without_packs();
+    shard
+        .apply_writes(&["a", "b", "c"].map(|key| Write::new(OperationKind::Index, key, json!({}))));
+    shard.flush_memtables();
+    let mut files = shard.manifest.list_files();
+    let file = files.find(|file| file.name.ends_with(".rows")).unwrap();
+    let mapped_file = map_file(&shard, &file.name);
+    let (definition, store) = (shard.definition.clone(), shard.store.clone());
+    let opener = ShardOpener::new(
+        definition,
+        ShardOptions::for_tests(),
+        store,
+        &shard.manifest,
+    )
+    .unwrap();
+    mapped_file
+        .write_all_at(&vec![0; file.size_bytes as usize], 0)
+        .unwrap();
+    opener.load_rows();
+    assert!(opener.finish_load().is_err());
 }
