@@ -109,13 +109,20 @@ impl ErrorCounter {
 /// Files on a local disk, read through memory maps.
 pub struct DiskCache {
     root: PathBuf,
-    _lock: File,
+    lock: File,
     memory_limit_bytes: Option<u64>,
     page_cache: Arc<PageCache>,
     mappings: Arc<FileMappings>,
     copies: Arc<FileCopies>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
+}
+
+impl Drop for DiskCache {
+    /// Closing the file does not release the lock while a child process that is being started shares its descriptor.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl DiskCache {
@@ -145,7 +152,7 @@ impl DiskCache {
             page_cache: start_page_cache(&root, memory_limit_bytes, &copies)?,
             copies,
             root,
-            _lock: lock,
+            lock,
             memory_limit_bytes,
             mappings: Arc::default(),
             deletions: DeletionQueue::start()?,
@@ -166,7 +173,7 @@ impl DiskCache {
             );
             return Ok(Vec::new());
         }
-        let locked = self._lock.metadata()?;
+        let locked = self.lock.metadata()?;
         let prefix = format!("{} {} {} ", boot_id.trim(), locked.dev(), locked.ino());
         let text = fs::read_to_string(&path).unwrap_or_default();
         let parse_line = |line: &str| line.strip_prefix(&prefix)?.parse().ok().map(NodeId);
