@@ -1,4 +1,4 @@
-# Two flipped bits cancelled in a payload's checksum
+# Two flipped bits cancelled in a payload's checksum (partly open)
 
 **Found by** the disk tester. In a file without a copy, a price of 729.35 was read as 329.75, and a patch of another field stored that permanently.
 
@@ -9,3 +9,5 @@
 **Test.** `flipped_bits_that_cancel_in_the_stored_checksum_are_detected`.
 
 **Cost.** No format change. The checksums take 1/256 of the size of sources and vectors in memory, and opening such a file takes one more pass (not timed).
+
+**What remains.** Such a scan misses a change between the verification of a vector and its scoring: `known_issue_scan_uses_a_payload_that_changes_after_its_verification`. Not tried: copying each vector into a buffer.

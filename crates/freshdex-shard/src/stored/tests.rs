@@ -106,3 +106,19 @@ fn read_during_the_release_of_a_copy_fails_only_if_the_file_is_altered() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_scan_uses_a_payload_that_changes_after_its_verification() {
+    let (fixture, file) = open_segment(false);
+    let result = run_verified_read(|| {
+        let (position, payload) = fixture.sources.scan_payloads().next().unwrap();
+        assert!(position.is_intact());
+        file.write_all_at(ALTERED_PAYLOAD, 0).unwrap();
+        payload == PAYLOAD
+    });
+    assert!(
+        result.unwrap_or(true),
+        "known issue: the scan has used altered bytes"
+    );
+}

@@ -143,3 +143,18 @@ fn other_kills_and_clean_stops_quarantine_nothing() {
         assert!(list_quarantined(2, scenario).is_empty(), "scenario {index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_ordinary_kills_above_an_unenforced_limit_quarantine_a_busy_index() {
+    let scenario = |process: &TestProcess| {
+        process
+            .allocate_memory(1, 1500)
+            .advance_time(Duration::from_secs(1));
+        process.allocate_memory(1, STEP_MIB);
+    };
+    assert!(
+        list_quarantined(2, scenario).is_empty(),
+        "known issue: the index is quarantined"
+    );
+}
