@@ -426,11 +426,13 @@ fn apply_batches(
             Payload::Operations(encoded) => storage.apply_marker.run_batch(
                 batch.timestamp,
                 &events.host.apply_retry_lock,
+                &storage.shard.corruption,
                 || writer.apply_batch(batch.get_time(), encoded),
             )?,
             Payload::Maintenance(step) => storage.apply_marker.run_batch(
                 batch.timestamp,
                 &events.host.apply_retry_lock,
+                &storage.shard.corruption,
                 || {
                     writer
                         .apply_maintenance(batch.get_time(), *step)

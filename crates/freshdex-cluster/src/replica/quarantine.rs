@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use freshdex_core::integrity::CorruptionState;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::Pool;
 use parking_lot::Mutex;
@@ -74,11 +75,13 @@ impl ApplyMarker {
     }
 
     /// A crash interrupts the batches of other shards too. Second attempts hold `retry_lock`, so that only the batch
-    /// that caused it is interrupted again.
+    /// that caused it is interrupted again. An error does not count if `corruption` has one, because the replica's
+    /// files are then repaired.
     pub(super) fn run_batch<T>(
         &self,
         timestamp: Timestamp,
         retry_lock: &Mutex<()>,
+        corruption: &CorruptionState,
         apply_batch: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
         let words = self.words.get_words();
@@ -88,7 +91,10 @@ impl ApplyMarker {
         if self.is_exiting.load(SeqCst) {
             self.record_exit();
         }
-        let output = apply_batch().inspect_err(|_| self.record_unfinished_batch())?;
+        let output = apply_batch().inspect_err(|_| match corruption.check_corruption() {
+            Ok(()) => self.record_unfinished_batch(),
+            Err(_) => words[RUNNING_BATCH].store(0, SeqCst),
+        })?;
         words[RUNNING_BATCH].store(0, SeqCst);
         if is_retry {
             words[FAILED_BATCH].store(0, SeqCst);
@@ -185,13 +191,18 @@ mod tests {
         let lock = Mutex::new(());
         for batch in 1..crashing_batch {
             marker
-                .run_batch(Timestamp(batch), &lock, || Ok(()))
+                .run_batch(Timestamp(batch), &lock, &CorruptionState::default(), || {
+                    Ok(())
+                })
                 .unwrap();
         }
         let crash = || {
-            marker.run_batch::<()>(Timestamp(crashing_batch), &lock, || {
-                resume_unwind(Box::new(()))
-            })
+            marker.run_batch::<()>(
+                Timestamp(crashing_batch),
+                &lock,
+                &CorruptionState::default(),
+                || resume_unwind(Box::new(())),
+            )
         };
         catch_unwind(AssertUnwindSafe(crash)).unwrap_err();
     }
@@ -215,6 +226,26 @@ mod tests {
                 restart_process(directory.path(), "2").get_quarantined_batch(),
                 None
             );
+        }
+    }
+
+    #[test]
+    fn failed_batch_counts_only_if_the_files_are_intact() {
+        for is_corrupt in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let marker = restart_process(directory.path(), "1");
+            for _attempt in 0..2 {
+                let (corruption, error) = (CorruptionState::default(), Error::internal("failed"));
+                let apply_batch = || match is_corrupt {
+                    true => Err(corruption.record_corruption(error)),
+                    false => Err(error),
+                };
+                marker
+                    .run_batch::<()>(Timestamp(5), &Mutex::new(()), &corruption, apply_batch)
+                    .unwrap_err();
+            }
+            let marker = restart_process(directory.path(), "1");
+            assert_eq!(marker.get_quarantined_batch(), (!is_corrupt).then_some(5));
         }
     }
 
@@ -254,7 +285,9 @@ mod tests {
         let lock = Mutex::new(());
         let is_locked = |batch| {
             marker
-                .run_batch(Timestamp(batch), &lock, || Ok(lock.is_locked()))
+                .run_batch(Timestamp(batch), &lock, &CorruptionState::default(), || {
+                    Ok(lock.is_locked())
+                })
                 .unwrap()
         };
         assert_eq!([1, 2, 3].map(is_locked), [false, true, false]);
