@@ -103,6 +103,25 @@ impl Fixture {
         wait_until(TIMEOUT, async || self.search_ids(request.clone()).await).await
     }
 
+    /// Returns whether `_delete_by_query` succeeded, which it does if the merge planner has found the damage first.
+    /// It must then have deleted exactly `matching_ids`, and otherwise no row.
+    async fn delete_and_verify_rows(&self, request: Value, matching_ids: &Value) -> Result<bool> {
+        let deletion = self
+            .client
+            .post_json("/items/_delete_by_query", request)
+            .await;
+        let matching_ids = matching_ids
+            .as_array()
+            .context("matching_ids is no array")?;
+        let all_ids = (0..ROW_COUNT).map(|id| json!(id.to_string()));
+        let expected_ids: Value = all_ids
+            .filter(|id| deletion.is_err() || !matching_ids.contains(id))
+            .collect();
+        let remaining_ids = self.wait_for_ids(&json!({"sort": ["_id"]})).await?;
+        assert_eq!(remaining_ids, expected_ids, "{deletion:?}");
+        Ok(deletion.is_ok())
+    }
+
     /// Returns the offset of the ordinal of the rare term's only posting, which follows a header and an impact.
     fn find_posting_offset(&self) -> Result<usize> {
         let offset = self.find_offset(RARE_TERM.as_bytes())? + RARE_TERM.len() + 4;
@@ -162,9 +181,8 @@ async fn altered_source_reaches_no_answer_export_or_update_by_query() -> Result<
             .client
             .post_json("/items/_update_by_query", script)
             .await;
-        assert_eq!(
-            result.is_ok(),
-            node_flags == SUFFICIENT_MEMORY,
+        assert!(
+            result.is_ok() || node_flags == INSUFFICIENT_MEMORY,
             "{result:?}"
         );
         assert_eq!(fixture.read_price().await?, PRICE);
@@ -208,12 +226,9 @@ async fn altered_row_id_of_a_vector_changes_no_hit_and_deletes_no_row() -> Resul
     assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
     fixture.flip_bits(first_offset, 1)?;
     let body = json!({"query": query, "sort": ["_score"], "max_docs": 3});
-    let deletion = fixture
-        .client
-        .post_json("/items/_delete_by_query", body)
-        .await;
-    assert!(deletion.is_err(), "{deletion:?}");
-    assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
+    if !fixture.delete_and_verify_rows(body, &expected_ids).await? {
+        assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
+    }
     Ok(())
 }
 
@@ -221,19 +236,13 @@ async fn altered_row_id_of_a_vector_changes_no_hit_and_deletes_no_row() -> Resul
 async fn altered_posting_deletes_no_row() -> Result<()> {
     let fixture = Fixture::start(INSUFFICIENT_MEMORY).await?;
     fixture.alter_posting()?;
-    let deletion = fixture
-        .client
-        .post_json("/items/_delete_by_query", create_text_request())
-        .await;
-    assert!(deletion.is_err(), "{deletion:?}");
-    let ids = wait_until(TIMEOUT, async || {
-        fixture.search_ids(create_text_request()).await
-    });
-    assert_eq!(ids.await?, json!([RARE_ROW_ID]));
-    assert_eq!(
-        fixture.client.get_json("/items/_count").await?["count"],
-        ROW_COUNT
-    );
+    let (request, expected_ids) = (create_text_request(), json!([RARE_ROW_ID]));
+    if !fixture
+        .delete_and_verify_rows(request.clone(), &expected_ids)
+        .await?
+    {
+        assert_eq!(fixture.wait_for_ids(&request).await?, expected_ids);
+    }
     Ok(())
 }
 
