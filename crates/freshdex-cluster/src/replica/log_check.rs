@@ -353,6 +353,19 @@ async fn list_with_probes(store: &Store, key: ShardKey) -> Option<Vec<(String, u
     has_probes.then_some(objects)
 }
 
+/// Lists a log whose listing was empty once more, because a wrong one would hide a repair marker.
+pub(super) async fn confirm_log_listing(
+    store: &Store,
+    key: ShardKey,
+) -> Result<Vec<(String, u64)>> {
+    let directory = key.to_wal_directory();
+    let mut objects = list_with_probes(store, key)
+        .await
+        .ok_or_else(|| Error::unavailable(format!("the listing of {directory} is incomplete")))?;
+    objects.retain(|(path, _)| path.starts_with(&directory));
+    Ok(objects)
+}
+
 fn is_listed(objects: &[(String, u64)], path: &str) -> bool {
     objects.iter().any(|(other, _)| other == path)
 }

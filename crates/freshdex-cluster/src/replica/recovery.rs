@@ -13,8 +13,9 @@ use futures::FutureExt;
 
 use super::engine::Engine;
 use super::log_check::{
-    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker,
-    describe_repair, is_log_lost, is_log_partly_lost, is_segment_lost, start_repair,
+    LogRequirements, ReplicaPosition, check_repair_marker, confirm_log_listing,
+    create_directory_marker, describe_repair, is_log_lost, is_log_partly_lost, is_segment_lost,
+    start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
@@ -154,7 +155,14 @@ pub(super) async fn take_over_shard(
         };
         let verify = async {
             let start = position.replay_point;
-            let objects = list_log_objects(store, &directory, start).await;
+            let mut objects = list_log_objects(store, &directory, start).await;
+            // After a flush, the replay point proves that such a listing is wrong.
+            if objects.is_empty()
+                && epoch > 1
+                && position.received_through <= position.inherited_through
+            {
+                objects = confirm_log_listing(store, key).await?;
+            }
             // The segments, and the batches that are decoded from them.
             let log_bytes: u64 = objects.iter().map(|(_, size_bytes)| size_bytes).sum();
             let charge = account.charge_bytes(2 * log_bytes);

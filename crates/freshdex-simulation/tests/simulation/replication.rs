@@ -1,7 +1,13 @@
 //! How often an owner starts its stream to a standby. Each start sends a whole window again.
 
-use anyhow::{Result, ensure};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
+use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::network::LinkFault;
+use tokio::time::sleep;
 
 use crate::{Fixture, SECOND, Topology, run_directed};
 
@@ -72,5 +78,56 @@ fn removed_standby_gets_no_stream_until_it_has_rejoined() {
             );
             Ok(())
         },
+    );
+}
+
+/// The control loop encodes these messages, and does nothing else meanwhile.
+#[test]
+#[should_panic(expected = "known issue: an owner sends the backlog of all shards at once")]
+fn known_issue_backlog_of_a_returning_standby_is_sent_in_one_poll() {
+    let max_burst_bytes = AtomicU64::new(0);
+    run_directed(
+        1,
+        Topology {
+            node_count: 2,
+            shard_count: 1,
+            standby_count: 1,
+        },
+        async |fixture| {
+            let creation = fixture.owner.call_node(|node| async move {
+                let body = br#"{"settings":{"number_of_shards":4},"mappings":{"dynamic":false}}"#;
+                node.create_index(parse_index_definition("large", body)?)
+                    .await
+            });
+            let index = creation.await.context("the node is running")??;
+            fixture.workload.cluster.wait_until_green().await?;
+            fixture
+                .choose_other_node()
+                .process
+                .pause_process(12 * SECOND);
+            let load = fixture.owner.call_node(|node| async move {
+                let source = serde_json::json!({"html": "x".repeat(2 << 20)});
+                for key in (0..24).map(|number| number.to_string()) {
+                    write_rows(&node, &index, OperationKind::Index, &[&key], &source).await?;
+                }
+                Ok::<_, freshdex_core::Error>(())
+            });
+            load.await.context("the node is running")??;
+            for _ in 0..15_000 {
+                let (_, counts) = fixture
+                    .workload
+                    .cluster
+                    .network
+                    .count_messages(sleep(SECOND / 1000))
+                    .await;
+                max_burst_bytes.fetch_max(counts.total_bytes, Relaxed);
+            }
+            Ok(())
+        },
+    );
+    let max_burst_bytes = max_burst_bytes.into_inner();
+    assert!(
+        max_burst_bytes < 8 << 20,
+        "known issue: an owner sends the backlog of all shards at once: {max_burst_bytes} bytes"
     );
 }

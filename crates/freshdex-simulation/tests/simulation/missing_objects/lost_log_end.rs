@@ -427,3 +427,23 @@ fn known_issue_segments_that_return_after_the_seal_are_not_replayed() {
         Ok(())
     });
 }
+
+#[test]
+fn empty_listing_does_not_hide_a_repair_marker() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let lost_segments = fixture.lose_writes(10).await?;
+        fixture.start_nodes_with_caches();
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        cluster.store.add_rule(10 * SECOND, |request| {
+            (request.method == Method::List && request.object_kind == ObjectKind::Segment)
+                .then_some(StoreFault::EmptyListing)
+        });
+        sleep(20 * SECOND).await;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        fixture.put_objects(lost_segments);
+        fixture.confirm_repair();
+        cluster.wait_until_green().await.map(drop)
+    });
+}
