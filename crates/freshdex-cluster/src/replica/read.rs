@@ -213,8 +213,15 @@ impl PinnedRead {
         if let Err(error) = self.verify_snapshots() {
             return Some(Err(error));
         }
-        let result =
-            contain_panic(|| run_repeatable_read(|| self.run_time_slice(time_slice, is_abandoned)));
+        let mut is_repetition = false;
+        let read = || {
+            // The first attempt may have finished some shards with the unverified bytes of a released copy.
+            if std::mem::replace(&mut is_repetition, true) {
+                self.finished_results.lock().clear();
+            }
+            self.run_time_slice(time_slice, is_abandoned)
+        };
+        let result = contain_panic(|| run_repeatable_read(read));
         let result = result.unwrap_or_else(|message| Err(Error::internal(message)));
         let reply = result.unwrap_or_else(|error| Some(Err(error)))?;
         Some(
