@@ -182,26 +182,6 @@ fn template_stores_the_field_types_that_cannot_be_searched() {
     assert!(templates.list_matching("shop").is_empty());
 }
 
-#[test]
-fn template_cannot_copy_from_a_stored_only_field() {
-    let seller = json!({"seller": {"type": "text", "copy_to": ["all"]}});
-    for (mapping, is_valid) in [
-        (json!({"type": "ip", "copy_to": "all"}), false),
-        (json!({"type": "nested", "properties": seller}), false),
-        (
-            json!({"type": "nested", "properties": {"copy_to": {"type": "text"}}}),
-            true,
-        ),
-        (json!({"properties": seller}), true),
-    ] {
-        let properties = json!({"all": {"type": "text"}, "field": mapping});
-        let body = json!({"index_patterns": "*", "mappings": {"properties": properties}});
-        let result =
-            IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body.to_string().as_bytes());
-        assert_eq!(result.is_ok(), is_valid, "{body}");
-    }
-}
-
 fn detect_mapping(mappings: Value, value: Value) -> Value {
     let definition = create_definition(json!({"mappings": mappings}));
     let new_fields = detect_fields(&definition, json!({"field": value}));

@@ -3,7 +3,7 @@
 mod aliases;
 mod patterns;
 mod replica_limit;
-mod stored_only;
+pub(crate) mod stored_only;
 mod templates;
 
 use serde::{Deserialize, Serialize};

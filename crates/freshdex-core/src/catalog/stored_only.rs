@@ -7,7 +7,7 @@ use crate::{Error, IndexDefinition, Result};
 const STORED_ONLY_TYPES: [&str; 4] = ["ip", "geo_point", "half_float", "nested"];
 /// The property that distinguishes such a field from an object that the user has disabled. Every release ignores the
 /// properties of a disabled object.
-const MARKER_NAME: &str = "_stored_only";
+pub(crate) const MARKER_NAME: &str = "_stored_only";
 
 pub(super) fn has_stored_only_type(mapping: &JsonValue<'_>) -> bool {
     (mapping.find_member("type"))
@@ -26,7 +26,8 @@ pub(super) fn create_stored_only_mapping<'a>(mapping: &JsonValue<'a>) -> JsonVal
 }
 
 fn copy_property_names<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
-    let Some(JsonValue::Object(properties)) = mapping.find_member("properties") else {
+    let children = (mapping.find_member("properties")).or_else(|| mapping.find_member("fields"));
+    let Some(JsonValue::Object(properties)) = children else {
         return JsonValue::Object(Vec::new());
     };
     let names = (properties.iter()).map(|(name, child)| (name.clone(), copy_property_names(child)));
@@ -36,25 +37,13 @@ fn copy_property_names<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
     )])
 }
 
-/// Fails if a stored-only field of a template's `mappings` has `copy_to`, because its target would lack the values.
-pub(super) fn check_copy_sources(mappings: &JsonValue<'_>, is_stored_only: bool) -> Result<()> {
-    let is_stored_only = is_stored_only || has_stored_only_type(mappings);
-    let check_child = |child| check_copy_sources(child, is_stored_only);
-    match mappings {
-        JsonValue::Array(elements) => elements.iter().try_for_each(check_child),
-        JsonValue::Object(members) => members.iter().try_for_each(|(key, child)| {
-            match (key.as_ref(), child.list_elements()) {
-                ("_meta", _) => Ok(()),
-                ("copy_to", [JsonValue::String(target), ..]) if is_stored_only => {
-                    Err(Error::invalid_request(format!(
-                        "[copy_to] [{target:.300}] is not supported in or below a field of the type [{}], which is only stored",
-                        STORED_ONLY_TYPES.join("] or [")
-                    )))
-                }
-                _ => check_child(child),
-            }
-        }),
-        _ => Ok(()),
+/// Removes the marker of the object `base` if `overrides` enables it, because its names would become real objects.
+pub(super) fn remove_marker_if_enabled(base: &mut JsonValue<'_>, overrides: &JsonValue<'_>) {
+    if let Some(enabled) = overrides.find_member("enabled")
+        && enabled.expect_boolean("enabled") == Ok(true)
+        && let Some(properties) = base.find_member_mut("properties")
+    {
+        properties.remove_member(MARKER_NAME);
     }
 }
 

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::stored_only::{check_copy_sources, create_stored_only_mapping, has_stored_only_type};
+use super::stored_only::{
+    create_stored_only_mapping, has_stored_only_type, remove_marker_if_enabled,
+};
 use crate::cluster_version::ClusterVersion;
 use crate::json::{JsonValue, decode_text};
 use crate::mapping::{
@@ -91,11 +93,7 @@ impl IndexTemplate {
         if template.patterns.is_empty() {
             return Err(Error::invalid_request("[index_patterns] is missing"));
         }
-        let index_body = JsonValue::Object(index_members);
-        if let Some(mappings) = index_body.find_member("mappings") {
-            check_copy_sources(mappings, false)?;
-        }
-        template.index_json = index_body.to_string();
+        template.index_json = JsonValue::Object(index_members).to_string();
         create_definition("template", &template.parse_index_body()?)?;
         Ok(template)
     }
@@ -379,6 +377,7 @@ fn override_mapping<'a>(base: &mut JsonValue<'a>, mapping: JsonValue<'a>) -> Res
         *base = mapping;
         return Ok(());
     }
+    remove_marker_if_enabled(base, &mapping);
     override_members(base, mapping, |key, base, value| {
         match (key, value) {
             ("properties", value) => {

@@ -110,14 +110,22 @@ fn wrap_property<'a>(path: &str, mapping: JsonValue<'a>) -> JsonValue<'a> {
 
 /// Replaces each property `a.b` below the object `mapping` by an object `a` with the property `b`.
 pub(crate) fn nest_dotted_names(path: &str, mapping: &mut JsonValue<'_>) -> Result<()> {
+    let is_disabled = mapping.find_member("enabled") == Some(&JsonValue::Boolean(false));
     let Some(JsonValue::Object(properties)) = mapping.find_member_mut("properties") else {
         return Ok(());
     };
     let mut nested = JsonMembers::new();
     for (key, mut child) in std::mem::take(properties) {
         let child_path = join_path(path, &key);
-        super::properties::check_path_length(&child_path)?;
-        nest_dotted_names(&child_path, &mut child)?;
+        if is_disabled && key == crate::catalog::stored_only::MARKER_NAME {
+            // A marker must not make its template invalid, so it loses its names if one exceeds the limits of a path.
+            if nest_dotted_names(&child_path, &mut child).is_err() {
+                child = JsonValue::Object(Vec::new());
+            }
+        } else {
+            super::properties::check_path_length(&child_path)?;
+            nest_dotted_names(&child_path, &mut child)?;
+        }
         nested.push(match key.split_once('.') {
             Some((name, remainder)) => (name.to_owned().into(), wrap_property(remainder, child)),
             None => (key, child),

@@ -1,0 +1,84 @@
+//! The fields of a template whose types cannot be searched.
+
+use freshdex_core::IndexDefinition;
+use freshdex_core::catalog::{IndexTemplate, TemplateKind, Templates};
+use serde_json::{Value, json};
+
+/// Creates an index with the properties `overrides`, from a composable template with `properties`.
+fn create_from_template(properties: Value, overrides: Value) -> IndexDefinition {
+    let body = json!({"index_patterns": "*", "template": {"mappings": {"properties": properties}}});
+    let template = IndexTemplate::parse_body(
+        TemplateKind::Composable,
+        "logs",
+        body.to_string().as_bytes(),
+    )
+    .unwrap();
+    let templates = Templates::default().put_template(template, false).unwrap();
+    let body = json!({"mappings": {"properties": overrides}}).to_string();
+    templates
+        .parse_index_definition("logs", body.as_bytes())
+        .unwrap()
+}
+
+#[test]
+fn template_may_have_copy_to_in_a_stored_only_field() {
+    let seller = json!({"seller": {"type": "text", "copy_to": ["all"]}});
+    for mapping in [
+        json!({"type": "ip", "copy_to": "all"}),
+        json!({"type": "nested", "properties": seller}),
+    ] {
+        let definition = create_from_template(
+            json!({"all": {"type": "text"}, "field": mapping}),
+            json!({}),
+        );
+        assert!(definition.schema.find_field("all").is_some());
+        assert!(definition.check_field_patterns(&["field"]).is_err());
+    }
+}
+
+#[test]
+fn enabling_a_nested_field_removes_its_marker() {
+    let properties =
+        json!({"offers": {"type": "nested", "properties": {"price": {"type": "long"}}}});
+    for (overrides, expects_marker) in [
+        (json!({"enabled": true}), false),
+        (
+            json!({"enabled": "true", "properties": {"price": {"type": "long"}}}),
+            false,
+        ),
+        (json!({"enabled": false}), true),
+        (json!({"dynamic": false}), true),
+    ] {
+        let definition = create_from_template(properties.clone(), json!({"offers": overrides}));
+        assert_eq!(
+            definition.mappings_json.contains("_stored_only"),
+            expects_marker,
+            "{overrides}"
+        );
+    }
+}
+
+#[test]
+fn pattern_covers_the_multi_field_of_a_stored_only_field() {
+    let address = json!({"type": "ip", "fields": {"keyword": {"type": "keyword"}}});
+    let nested = json!({"type": "nested", "properties": {"address": address}});
+    for mapping in [address, nested] {
+        let definition = create_from_template(json!({"client": mapping}), json!({}));
+        assert!(definition.check_field_patterns(&["*.keyword"]).is_err());
+        assert!(definition.check_field_patterns(&["*.raw"]).is_ok());
+    }
+}
+
+#[test]
+fn marker_is_exempt_from_the_limits_of_a_path() {
+    let path = ["a"; 19].join(".");
+    for mapping in [
+        json!({"properties": {&path: {"type": "ip"}}}),
+        json!({"type": "nested", "properties": {&path: {"type": "long"}}}),
+    ] {
+        let definition = create_from_template(json!({"client": mapping}), json!({}));
+        assert!(definition.check_field_patterns(&["client.*"]).is_err());
+        let update = json!({"properties": {"count": {"type": "long"}}});
+        definition.merge_mappings(&update.to_string()).unwrap();
+    }
+}
