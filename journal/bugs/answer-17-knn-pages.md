@@ -31,7 +31,7 @@ others or 50,000 rows have evicted is searched again.
 
 **Third fix.** The pages tester found that any new field emptied the cache, whose key had the schema version. A clause names its fields by id, so
 the key does not need it; the test of three nodes now adds a field. A filter with an unrounded `now` also misses the cache. That belongs to the
-remainder: each page has another filter, and cached candidates could violate it.
+remainder: each page has another filter, and cached candidates could violate it. `known_issue_knn_pages_with_now_differ_across_a_merge` shows it.
 
 **A flaky test.** The tests took their "untrained" answers while merges ran. On a busy machine the periodic flush and the training came first, which
 a delay of 16 s reproduced. They now pause merges until the forced one.

@@ -1,4 +1,4 @@
-# Searches with a score cursor timed out and starved others under writes
+# Searches with a score cursor timed out and starved others under writes (open)
 
 **Found by** the lead, after [a failed attempt](new-from-pages-across-flush.md). It is a regression of the [exact statistics](new-score-pages-across-flush.md).
 
@@ -24,3 +24,6 @@ forced merge, and 100 searches/s each with and without `sort: ["_score", "_id"]`
 
 At 10,000 replacements/s, where `dd3df4c` had a p99 of 7 s and no failure, 2,660 of 3,000 sorted searches still failed on a development build
 that lacked only the check by groups. That load was not repeated on a release build.
+
+**Remainder.** Each such search counts the live postings of its words again. `known_issue_exact_statistics_are_linear_in_the_postings` measures that
+work by the polls for cancellation. A fix would cache the counts and update them at each removal, which was not tried.

@@ -353,3 +353,22 @@ async fn forwarded_refusal_has_retry_after() {
         assert_eq!(response.headers.contains_key("retry-after"), is_refusal);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the first call already moves the scroll")]
+async fn known_issue_first_scroll_id_reaches_a_paused_node_until_the_upgrade_is_complete() {
+    let server = TestServer::start().await;
+    server.lock_state().knows_other_process = true;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    // A paused node runs the first call after the client's timeout, so only the second may read a page.
+    server.lock_state().call_replies = [encode_page_reply(1), encode_page_reply(1)].into();
+    server
+        .send_request(FORWARDED_REQUEST_LINE, "")
+        .await
+        .expect_json(200);
+    let unused_reply_count = server.lock_state().call_replies.len();
+    assert_eq!(
+        unused_reply_count, 0,
+        "known issue: the first call already moves the scroll"
+    );
+}

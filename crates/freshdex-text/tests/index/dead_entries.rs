@@ -300,3 +300,32 @@ fn exact_statistics_of_an_old_snapshot_need_no_row_directory() {
         assert_eq!(actual, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: each search counts all postings again")]
+fn known_issue_exact_statistics_are_linear_in_the_postings() {
+    const ENTRY_COUNT: u64 = 120_000;
+    let sources = create_segments(&vec!["red".to_owned(); ENTRY_COUNT as usize], 1);
+    let mut field = create_snapshot(&sources);
+    field.live_totals -= mark_removed_entries(&sources, &[1], ENTRY_COUNT + 1);
+    // A search polls for its cancellation after a fixed number of postings.
+    let count_polls = |is_stable| {
+        let poll_count = std::cell::Cell::new(0);
+        let is_cancelled = || {
+            poll_count.set(poll_count.get() + 1);
+            false
+        };
+        TextSearcher::new(field, |entry| entry.version != 1, is_cancelled)
+            .with_stable_frequencies(is_stable)
+            .count_documents("red")
+            .unwrap();
+        poll_count.get()
+    };
+    assert!(count_polls(false) <= 1);
+    // The first search fills the segment's caches.
+    count_polls(true);
+    assert!(
+        count_polls(true) <= 1,
+        "known issue: each search counts all postings again"
+    );
+}

@@ -150,7 +150,9 @@ impl Shop {
     async fn list_neighbors(&self, path: &str, mut body: Value) -> Result<Vec<Value>> {
         let mut results = Vec::new();
         for seed in 100_000..100_200 {
-            body["query"] = json!({"knn": {"embedding": {"vector": create_vector(seed), "k": 10}}});
+            let clause = &mut body["query"]["knn"]["embedding"];
+            clause["vector"] = json!(create_vector(seed));
+            clause["k"] = json!(10);
             results.push(self.client.post_json(path, &body).await?["hits"].take());
         }
         Ok(results)
@@ -413,4 +415,29 @@ async fn known_issue_flush_changes_the_scores_of_pages_without_a_second_sort_key
         .await
         .unwrap();
     assert!(first == flushed, "known issue: a flush changes the scores");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a filter with `now` misses the cached candidates")]
+async fn known_issue_knn_pages_with_now_differ_across_a_merge() {
+    let shop = Shop::create_with_paused_merges(1).await.unwrap();
+    let create_row = |key| json!({"embedding": create_vector(key), "published": "2001-01-01"});
+    let mapping = json!({"properties": {"published": {"type": "date"}}});
+    shop.client
+        .send_request(Method::PUT, "/shop/_mapping", mapping)
+        .await
+        .unwrap();
+    shop.write_rows(0..20_000, create_row).await.unwrap();
+    let list_pages = || {
+        let filter = json!({"range": {"published": {"lte": "now"}}});
+        let query = json!({"knn": {"embedding": {"filter": filter}}});
+        let body = json!({"query": query, "from": 5, "size": 5, "_source": false});
+        shop.list_neighbors("/shop/_search", body)
+    };
+    let expected = list_pages().await.unwrap();
+    assert!(shop.merge_and_wait_for_training().await.unwrap());
+    assert!(
+        list_pages().await.unwrap() == expected,
+        "known issue: a filter with `now` misses the cached candidates"
+    );
 }
