@@ -1,4 +1,4 @@
-"""Dotted keys below arrays."""
+"""Dotted keys below arrays, and bulks whose items disagree on a new field."""
 
 import os
 import re
@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from expected_failure import check_promise
+from expected_failure import check_promise, expect_failure
 from servers import Connection, Json, Request, run_freshdex
 
 
@@ -36,3 +36,10 @@ class UnusualInputTest(unittest.TestCase):
         response = self.connection.send_request(Request("POST", "/shop/_update/1", body))
         self.assertIn("script exceeds the limit", str(response.body))
         check_promise(self.get_peak_memory_bytes() - initial_bytes < 320 << 20, True)
+
+    @expect_failure
+    def test_bulk_item_does_not_see_the_field_of_a_later_item(self) -> None:
+        self.require_success("PUT", "")
+        lines = [b'{"update":{"_id":"1"}}', b'{"doc":{"size":"XL"}}', b'{"index":{"_id":"2"}}', b'{"size":42}', b""]
+        items = self.require_success("POST", "/_bulk", b"\n".join(lines))["items"]
+        check_promise(items[0]["update"]["status"], 404)
