@@ -1,6 +1,6 @@
 # Searches with a score cursor timed out and starved others under writes (open)
 
-**Found by** the lead, after [a failed attempt](new-from-pages-across-flush.md). It is a regression of the [exact statistics](new-score-pages-across-flush.md).
+**Found by** a developer, after [a failed attempt](new-from-pages-across-flush.md). It is a regression of the [exact statistics](new-score-pages-across-flush.md).
 
 **Causes.** While one search scanned a new file, every other one spent its time slices waiting for it, on the threads of cheap searches. Each search
 also summed the lengths of all dead entries again. And the longer a search had been queued, the more dead entries it had to look up in the row

@@ -1,4 +1,4 @@
-"""Dotted keys below arrays, and bulks whose items disagree on a new field."""
+"""Dotted keys below arrays, bulks whose items disagree on a new field, and the split of remembered deletes."""
 
 import os
 import re
@@ -43,3 +43,14 @@ class UnusualInputTest(unittest.TestCase):
         lines = [b'{"update":{"_id":"1"}}', b'{"doc":{"size":"XL"}}', b'{"index":{"_id":"2"}}', b'{"size":42}', b""]
         items = self.require_success("POST", "/_bulk", b"\n".join(lines))["items"]
         check_promise(items[0]["update"]["status"], 404)
+
+    @expect_failure
+    def test_limit_of_a_split_counts_remembered_deletes(self) -> None:
+        self.require_success("PUT", "", {"settings": {"number_of_shards": 1}})
+        action = b'{"delete":{"_id":"%d","version":5,"version_type":"external"}}\n'
+        for first_key in (0, 65_000):
+            self.require_success("POST", "/_bulk", b"".join(action % (first_key + key) for key in range(65_000)))
+        self.require_success("POST", "/_flush")
+        response = self.connection.send_request(Request("PUT", "/shop/_settings", {"number_of_shards": 256}))
+        self.assertIn(response.status, (200, 400), response.body)
+        check_promise(response.status, 400)
