@@ -225,7 +225,7 @@ fn owner_with_slow_flushes_is_replaced() {
 
 #[test]
 fn owner_with_a_slow_disk_is_replaced() {
-    assert!(is_writable_with_fault(4, |fixture| {
+    assert!(is_writable_with_fault(8, |fixture| {
         fixture.owner.process.set_flush_delay(3 * SECOND);
     }));
 }
