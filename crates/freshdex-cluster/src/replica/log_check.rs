@@ -48,7 +48,7 @@ impl ReplicaPosition {
 }
 
 /// What the manifests and the last segments of an index prove about each of its logs. Except for `repairs`, it stays
-/// true forever.
+/// true forever. Each takeover has a clone, so the large per-shard fields are shared.
 #[derive(Clone, Default)]
 pub(crate) struct LogRequirements {
     bounds: LogBounds,
@@ -60,11 +60,11 @@ pub(crate) struct LogRequirements {
     committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
     /// A segment of the claimed shard that was durable, according to a node's cache.
     pub(super) cached_position: Option<LogPosition>,
-    pub(super) positions: LogPositions,
-    /// The shards that have a repair marker, or whose claimant is about to store one.
+    pub(super) positions: Arc<LogPositions>,
+    /// The shards that have a repair marker, or whose log ends before a cached position.
     repairs: BTreeSet<ShardId>,
     /// Of each shard's manifest.
-    sealed_timestamps: BTreeMap<ShardId, BTreeMap<Epoch, Timestamp>>,
+    sealed_timestamps: Arc<BTreeMap<ShardId, BTreeMap<Epoch, Timestamp>>>,
 }
 
 impl LogRequirements {
@@ -85,9 +85,8 @@ impl LogRequirements {
         let mut requirements = Self::default();
         for shard in join_all(reads).await.into_iter().flatten() {
             requirements.repairs.extend(shard.repairs);
-            requirements
-                .sealed_timestamps
-                .extend(shard.sealed_timestamps);
+            Arc::make_mut(&mut requirements.sealed_timestamps)
+                .extend(Arc::unwrap_or_clone(shard.sealed_timestamps));
             requirements.has_operations |= shard.has_operations;
             requirements.bounds.merge_bounds(&shard.bounds);
             requirements.flushed_through = requirements.flushed_through.max(shard.flushed_through);
@@ -96,7 +95,7 @@ impl LogRequirements {
                 .extend(shard.committed_batches);
         }
         Self {
-            positions,
+            positions: Arc::new(positions),
             ..requirements
         }
     }
@@ -116,10 +115,8 @@ impl LogRequirements {
         };
         let (start, ends) = (manifest.replay_point, &manifest.epoch_ends);
         let objects = list_log_objects(store, &directory, start).await;
-        // Nobody checks the log of a shard that still has its owner.
-        let assigned_epoch = index.shards[key.shard_id as usize].epoch;
-        let last_position = (positions.find_position(key, &manifest))
-            .filter(|position| position.epoch < assigned_epoch);
+        // This includes a shard whose owner still runs, because that owner keeps its part of the lost batches.
+        let last_position = positions.find_position(key, &manifest);
         let needs_repair =
             is_log_before(&objects, last_position) || find_repair_marker(&objects).is_some();
         let records = read_last_records(store, &directory, &objects, start, ends, segment_count);
@@ -136,9 +133,11 @@ impl LogRequirements {
             committed_batches: committed_batches.collect(),
             bounds: log.bounds,
             cached_position: None,
-            positions: LogPositions::default(),
+            positions: Arc::default(),
             repairs: BTreeSet::from_iter(needs_repair.then_some(key.shard_id)),
-            sealed_timestamps: [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
+            sealed_timestamps: Arc::new(
+                [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
+            ),
             has_operations,
             flushed_through: Some(manifest.table.get_flushed_timestamp())
                 .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
@@ -467,12 +466,28 @@ impl RequirementReads {
             let positions = LogPositions::collect_positions(host, index).await;
             match index.shards.len() {
                 1 => LogRequirements {
-                    positions,
+                    positions: Arc::new(positions),
                     ..LogRequirements::default()
                 },
                 _ => LogRequirements::read_with_positions(store, index, positions).await,
             }
         });
         read.await.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cloned_requirements_share_their_per_shard_fields() {
+        let original = LogRequirements::default();
+        let clone = original.clone();
+        assert!(Arc::ptr_eq(&original.positions, &clone.positions));
+        assert!(Arc::ptr_eq(
+            &original.sealed_timestamps,
+            &clone.sealed_timestamps
+        ));
     }
 }

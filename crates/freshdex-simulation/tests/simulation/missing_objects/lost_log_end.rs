@@ -447,3 +447,61 @@ fn empty_listing_does_not_hide_a_repair_marker() {
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+/// Removes the last batches from two logs, replaces only the owner of shard 0, and accepts any reported loss. Fails
+/// if a read then sees a part of those batches.
+fn check_loss_with_a_running_owner(standby_count: u32) {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 2,
+        standby_count,
+    };
+    run_without_flushes(8, topology, async |fixture| {
+        let (workload, cluster) = (&fixture.workload, &fixture.workload.cluster);
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        let first_write_id = workload.history.lock().summarize_writes().len();
+        fixture.write_batches().await?;
+        let receipts = workload.read_receipts(&fixture.owner, first_write_id);
+        let receipt_count = receipts.await?.len();
+        sleep(SECOND).await;
+        cluster.kill_node(fixture.owner.process.machine);
+        let lost_segments = fixture.remove_new_segments(&remaining_objects);
+        sleep(25 * SECOND).await;
+        fixture.confirm_repair();
+        sleep(25 * SECOND).await;
+        let gateway = cluster.choose_gateway().await;
+        if let Ok(receipts) = workload.read_receipts(&gateway, first_write_id).await {
+            ensure!(
+                [0, receipt_count].contains(&receipts.len()),
+                "a read found {} of {receipt_count} receipts",
+                receipts.len()
+            );
+        }
+        cluster.start_node(fixture.owner.process.machine);
+        if fixture.seed < 4 {
+            fixture.put_objects(lost_segments);
+        } else {
+            fixture.stop_nodes().await;
+            // The operator accepts the loss, unless the running owner has written a segment after the gap.
+            let has_gap = (cluster.store.list_objects().keys())
+                .any(|path| path.contains("/1/wal/") && !remaining_objects.contains_key(path));
+            match has_gap {
+                true => fixture.put_objects(lost_segments),
+                false => workload.history.lock().remove_last_responses(30),
+            }
+            fixture.start_nodes_with_caches();
+            sleep(25 * SECOND).await;
+        }
+        fixture.confirm_repair();
+        sleep(40 * SECOND).await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn takeover_keeps_a_batch_that_a_running_owner_has_committed() {
+    for standby_count in [0, 1] {
+        check_loss_with_a_running_owner(standby_count);
+    }
+}
