@@ -124,6 +124,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 ## Later finds
 
 - [A write that its client had abandoned replaced that client's later writes](new-abandoned-write.md)
+- [A running owner kept its part of a batch that two logs had lost](new-accepted-loss-tears-batch.md)
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
@@ -141,6 +142,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
 - [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
+- [Conditional scripts on large rows give a later item of their bulk 429 (open)](new-conditional-scripts-refuse-new-field.md)
 - [Twelve statements of the manual contradicted others](new-contradictions-in-the-manual.md)
 - [A template's first `copy_to` was refused for some targets (open for `{name}`)](new-copy-target-not-reserved.md)
 - [A new `copy_to` target indexed its document's 9.99 as 9](new-copy-target-truncates-fraction.md)
@@ -240,6 +242,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [A sole voter answered stale reads after a pause with a stopped clock](new-sole-voter-stale-read.md)
 - [Sorted scrolls deadlocked on their budget](new-sorted-scrolls-deadlock.md)
 - [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
+- [The limit of a split's factor ignores remembered deletes (open)](new-split-limit-ignores-deletes.md)
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
@@ -267,4 +270,6 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
+- [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
+- [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)

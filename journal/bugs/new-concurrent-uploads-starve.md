@@ -21,4 +21,4 @@ The first attempt kept chunks of 256 KiB. At 150 kB/s their calls time out, so a
 **Tests.** `concurrent_large_writes_commit_in_arrival_order_until_the_write_timeout` and `large_writes_to_an_unreachable_owner_are_refused_during_a_store_outage`
 (simulation) failed without the fix. `staging_window_grows_on_a_link_with_high_latency` covers the window; it also passed before, when there was no timeout.
 
-**Cost.** A transfer of over 10 s makes the gateway's other staged writes to that owner get 429, also those of other indexes. Small writes wait behind about 200 ms of chunks.
+**Cost.** A transfer of over 10 s makes the gateway's other staged writes of that index to that owner get 429. Small writes wait behind about 200 ms of chunks.

@@ -7,3 +7,7 @@
 **Fix.** The written replicas of a node share half of its [limit of unflushed writes](new-many-shards-exhaust-memory.md) for that.
 
 **Test.** `test_owner_without_its_standby_releases_flushed_writes` failed before. **Cost.** A returning standby of a small node reopens more often, instead of catching up.
+
+The first version gave equal shares, so a busy shard beside 96 quiet ones kept 1.3 MiB, and its new standby never caught up. The writes tester found that.
+A replica may now also use what the others leave free (`replica_may_retain_what_the_others_leave_free`).
+The tester's script is then green after 22 s and six reopens on a development build, against 8.6 s without any limit.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::service::IndexId;
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::{Executor, TaskHandle, Time};
@@ -46,7 +47,7 @@ const UPLOAD_RETENTION: Duration = Duration::from_secs(5);
 /// Each round after the first transfers the parts whose shards have moved.
 const MAX_STAGING_ROUNDS: usize = 3;
 
-/// The uploads to one node, which run one at a time in arrival order.
+/// The uploads of one index to one node, which run one at a time in arrival order.
 #[derive(Default)]
 struct UploadQueue {
     /// When the latest calls succeeded. The running upload holds the lock.
@@ -57,7 +58,7 @@ struct UploadQueue {
 
 #[derive(Default)]
 pub(super) struct StagingState {
-    upload_queues: Mutex<BTreeMap<NodeId, Arc<UploadQueue>>>,
+    upload_queues: Mutex<BTreeMap<(NodeId, IndexId), Arc<UploadQueue>>>,
     /// Each with its expiry time.
     retained_uploads: Arc<Mutex<Vec<(Upload, Time)>>>,
 }
@@ -221,7 +222,10 @@ impl Gateway {
                             .any(|part| self.find_part_owner(request, part) == Some(owner))
                 };
                 let upload = Upload::new(self.replicas.clone(), owner, chunks);
-                if !self.send_upload(&upload, &is_needed).await? {
+                if !self
+                    .send_upload(request.index_id, &upload, &is_needed)
+                    .await?
+                {
                     return Ok(None);
                 }
                 upload
@@ -247,13 +251,17 @@ impl Gateway {
     /// Fails if earlier uploads delay it by the write timeout, or if the node stays unreachable.
     async fn send_upload(
         &self,
+        index_id: IndexId,
         upload: &Upload,
         is_needed: &(dyn Fn() -> bool + Sync),
     ) -> Result<bool> {
         let queue = {
             let mut queues = self.staging.upload_queues.lock();
             queues.retain(|_, queue| Arc::strong_count(queue) > 1);
-            queues.entry(upload.node_id).or_default().clone()
+            queues
+                .entry((upload.node_id, index_id))
+                .or_default()
+                .clone()
         };
         let timeout = self.config.write_timeout;
         let lock = self

@@ -247,6 +247,9 @@ impl Engine {
             stream_needed_after,
             self.unflushed_share.get_stream_limit(),
         );
+        let retained_bytes =
+            self.history.get_offset(flushed_timestamp) - self.history.get_offset(Timestamp::ZERO);
+        self.unflushed_share.set_retained_size(retained_bytes);
         // Freeing these takes up to tens of milliseconds, for which the control loop would delay every write.
         if sources.is_some() || !batches.is_empty() {
             context.runtime.drop_in_background((sources, batches));

@@ -17,6 +17,8 @@ pub(super) struct Totals {
     size_bytes: u64,
     replica_count: u64,
     index_bytes: BTreeMap<IndexId, u64>,
+    /// Of the flushed batches that are kept for standbys.
+    retained_bytes: u64,
 }
 
 /// One replica's part of the totals.
@@ -25,6 +27,7 @@ pub(super) struct UnflushedShare {
     index_id: IndexId,
     limit_bytes: u64,
     size_bytes: u64,
+    retained_bytes: u64,
 }
 
 impl UnflushedShare {
@@ -34,6 +37,7 @@ impl UnflushedShare {
             index_id,
             limit_bytes,
             size_bytes: 0,
+            retained_bytes: 0,
         }
     }
 
@@ -51,7 +55,15 @@ impl UnflushedShare {
 
     /// Returns how many bytes of its stream this replica may retain for a standby after their flush.
     pub(super) fn get_stream_limit(&self) -> u64 {
-        self.limit_bytes / 2 / self.totals.lock().replica_count.max(1)
+        let (totals, budget_bytes) = (self.totals.lock(), self.limit_bytes / 2);
+        let free_bytes = budget_bytes.saturating_sub(totals.retained_bytes - self.retained_bytes);
+        free_bytes.max(budget_bytes / totals.replica_count.max(1))
+    }
+
+    pub(super) fn set_retained_size(&mut self, retained_bytes: u64) {
+        let old_bytes = std::mem::replace(&mut self.retained_bytes, retained_bytes);
+        let mut totals = self.totals.lock();
+        totals.retained_bytes = totals.retained_bytes + retained_bytes - old_bytes;
     }
 
     pub(super) fn needs_flush(&self) -> bool {
@@ -74,12 +86,25 @@ impl UnflushedShare {
 impl Drop for UnflushedShare {
     fn drop(&mut self) {
         self.set_size(0);
+        self.set_retained_size(0);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn replica_may_retain_what_the_others_leave_free() {
+        let totals = Arc::<UnflushedTotals>::default();
+        let mut shares = [1; 8].map(|index_id| UnflushedShare::new(totals.clone(), index_id, 160));
+        shares.iter_mut().for_each(|share| share.set_size(1));
+        shares[0].set_retained_size(80);
+        assert_eq!(
+            [0, 1].map(|index| shares[index].get_stream_limit()),
+            [80, 10]
+        );
+    }
 
     #[test]
     fn load_of_many_shards_does_not_delay_a_small_index() {
