@@ -1,29 +1,26 @@
-# Searches with a score cursor timed out and starved others under writes (open)
+# Searches with a score cursor timed out and starved others under writes
 
-**Found by** a developer, after [a failed attempt](new-from-pages-across-flush.md). It is a regression of the [exact statistics](new-score-pages-across-flush.md).
+**Found by** a developer, after [a failed attempt](new-from-pages-across-flush.md). It was a regression of the [exact statistics](new-score-pages-across-flush.md).
 
-**Causes.** While one search scanned a new file, every other one spent its time slices waiting for it, on the threads of cheap searches. Each search
-also summed the lengths of all dead entries again. And the longer a search had been queued, the more dead entries it had to look up in the row
-directory, so a backlog fed itself.
+**Causes.** Each such search counted all postings of its words, and summed the lengths of the dead entries. The first one on a new file
+scanned all of that file, and every other one waited for it.
 
-**Fix.** A search that needs a long scan goes to the pool of expensive queries at once. The sums are cached for each 64 entries. A file on which such a
-search has run records the version of each later removal. Postings are checked against the marks a group at a time.
+**First attempt.** Such searches went to the pool of expensive queries at once, and the sums were cached for each 64 entries. That protected other
+searches, but these stayed linear in the postings. With 1M rows of 100 to 300 tokens and 2,000 replacements/s on 2 cores, their p99 fell
+from 9.0 to 1.4 s, against 28 ms for `dd3df4c`.
 
-**Tests.** `exact_statistics_of_an_old_snapshot_need_no_row_directory` and `exact_token_count_is_completed_by_searches_that_exceed_their_deadlines`.
+**Fix.** Exact statistics are now cheap enough for every search, so a score cursor is no special case.
 
-**Cost.** About 4 more bytes per entry of those files. Such a search remains linear in the postings of its words, and waits for the scan of a new file.
+- The writer maintains the exact token count with the other totals. A file stores only rounded lengths, so a replica sums the exact ones from the
+  postings before it publishes the file. No search waits for that.
+- A file logs its removals, and caches the live count of each list of at least 256 postings with the log's length. A search probes the list for
+  the removals since then, or counts it again if it is shorter. The cache has no lock, and serves older snapshots too.
 
-**Measurement.** One run of 30 s with release builds on a loaded machine: one node with 2 cores, 1M rows of 100 to 300 tokens, 2,000 replacements/s, a
-forced merge, and 100 searches/s each with and without `sort: ["_score", "_id"]`.
+Pinned snapshots still sample: their files never change, and they can be arbitrarily far behind the cached counts.
 
-| Build | Busy cores | p99 with the sort | p99 without it |
-|---|---|---|---|
-| `dd3df4c` | 0.44 | 28 ms | 27 ms |
-| Before the fix | 1.21 | 9.0 s | 8.4 s |
-| After it | 0.84 | 1.4 s | 74 ms |
+**Tests.** `repeated_exact_count_reads_only_the_new_removals`, `first_search_of_a_file_has_the_exact_token_count_within_its_time_slice`,
+`exact_statistics_equal_those_of_the_live_texts_in_any_order_of_snapshots` and `snapshot_before_the_initial_marks_does_not_share_cached_counts`.
 
-At 10,000 replacements/s, where `dd3df4c` had a p99 of 7 s and no failure, 2,660 of 3,000 sorted searches still failed on a development build
-that lacked only the check by groups. That load was not repeated on a release build.
-
-**Remainder.** Each such search counts the live postings of its words again. `known_issue_exact_statistics_are_linear_in_the_postings` measures that
-work by the polls for cancellation. A fix would cache the counts and update them at each removal, which was not tried.
+**Cost.** Opening a file with a text of over 40 tokens reads all its postings, also at a restart and in each child of a split. It keeps 4 bytes per
+live entry. Each later removal takes 12 bytes until a merge, and the cache at most 1/128 of the file. No format changes. In a shard with dead text, a
+scroll's scores can differ slightly from those of a plain search.

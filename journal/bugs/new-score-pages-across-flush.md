@@ -14,7 +14,9 @@ continues across timeouts, and takes 4 bytes per entry. With 100,000 rows of abo
 a merge can time out. An average of the rounded lengths would be stable and free, but would break the promise of exact scores in a shard without dead text.
 
 **Tests.** `score_cursor_is_the_same_after_a_flush_and_a_purge` and `score_cursor_of_long_texts_is_the_same_after_a_flush_and_a_purge` in
-`cluster_processes/ranking.rs`, and `exact_token_count_is_completed_by_searches_that_exceed_their_deadlines`.
+`cluster_processes/ranking.rs`.
 
 **Cost.** Such a search reads each posting of its words if the shard has dead text. With 500,000 rows, of which 5% were replaced, the median
 for a word in 14% of them rose from 0.33 to 0.56 ms (development build, loaded machine).
+
+[Incremental statistics](new-score-cursors-starve-searches.md) have since replaced both fixes and their costs.

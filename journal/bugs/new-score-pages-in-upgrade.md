@@ -9,5 +9,5 @@
 That remainder cannot be fixed. A `dd3df4c` node answers from its own replicas, whose scores change with a flush whatever the new release does, and a
 new replica that counted exactly would disagree with them on every page.
 
-**Tests.** `score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete`, and for the remainder
+**Tests.** `search_uses_sampled_frequencies_until_the_upgrade_is_complete`, and for the remainder
 `known_issue_flush_changes_a_score_cursor_until_the_upgrade_is_complete`.

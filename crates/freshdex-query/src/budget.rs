@@ -66,7 +66,7 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Sets whether a search with a score cursor counts document frequencies exactly. All replicas of a shard must agree.
+    /// Sets whether searches use exact BM25 statistics. All replicas of a shard must agree.
     pub fn with_stable_frequencies(self, allows_stable_frequencies: bool) -> Self {
         Self {
             allows_stable_frequencies,

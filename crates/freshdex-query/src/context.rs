@@ -21,8 +21,6 @@ pub(crate) struct SearchContext<'a> {
     pub snapshot: &'a Snapshot,
     pub budget: &'a Budget<'a>,
     pub plan_hint: PlanHint,
-    /// See [`crate::order::has_score_cursor`].
-    pub has_score_cursor: bool,
 }
 
 impl SearchContext<'_> {

@@ -58,7 +58,6 @@ pub fn list_matches(
         snapshot,
         budget,
         plan_hint: PlanHint::Cheapest,
-        has_score_cursor: false,
     };
     let compiler = Compiler {
         context,

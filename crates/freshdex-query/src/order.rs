@@ -43,11 +43,6 @@ pub(crate) fn uses_score(request: &SearchRequest) -> bool {
         .any(|key| key.target == SortTarget::Score)
 }
 
-/// Returns whether the hits' scores can become part of a `search_after`, which a flush or a merge must not invalidate.
-pub(crate) fn has_score_cursor(request: &SearchRequest) -> bool {
-    request.sort.len() > 1 && uses_score(request)
-}
-
 /// Returns whether ties are ordered by descending row id. They follow the direction of a last sort key that is a
 /// field, so that a backward scan of an attribute index yields the final order, as a forward scan does.
 pub(crate) fn has_descending_ties(sort_keys: &[SortKey]) -> bool {

@@ -14,7 +14,7 @@ use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
 use crate::filter::subset::select_matches;
 use crate::filter::text::ScoreUsage;
-use crate::order::{has_score_cursor, uses_score};
+use crate::order::uses_score;
 use crate::rank::{
     Ranker, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index, rank_matches,
     rank_rows,
@@ -56,7 +56,6 @@ pub fn search_shard_with_limit(
         snapshot,
         budget,
         plan_hint,
-        has_score_cursor: budget.allows_stable_frequencies && has_score_cursor(request),
     };
     let result = run_plans(context, shard_id, request, hit_limit);
     // The indexes report any failure of the budget as an exceeded deadline.

@@ -10,23 +10,14 @@ use freshdex_shard::{Snapshot, TextIndex};
 use freshdex_text::TextSearcher;
 
 use crate::Budget;
-use crate::order::has_score_cursor;
 
-/// The cost of summing the token counts of a file's entries.
-const SCAN_NANOS_PER_BYTE: u64 = 10;
-
-/// If `is_stable`, the searcher's statistics are exact, which can need a scan of whole files. A search with a time slice
-/// fails at once then, or every concurrent one would spend its slice waiting for that scan.
 pub(crate) fn create_searcher<'a>(
     index: TextIndex<'a>,
-    is_stable: bool,
     budget: &'a Budget<'_>,
-) -> Result<TextSearcher<'a>> {
-    let searcher = index.create_searcher(|| budget.check_deadline().is_err());
-    if is_stable {
-        budget.reserve_work(searcher.estimate_scan_bytes() * SCAN_NANOS_PER_BYTE)?;
-    }
-    Ok(searcher.with_stable_frequencies(is_stable))
+) -> TextSearcher<'a> {
+    index
+        .create_searcher(|| budget.check_deadline().is_err())
+        .with_stable_frequencies(budget.allows_stable_frequencies)
 }
 
 /// Returns the statistics of the tokens that contribute to the scores of `request`.
@@ -43,8 +34,7 @@ pub fn collect_text_statistics(
         let Some(index) = snapshot.get_text_index(field_id) else {
             continue;
         };
-        let is_stable = budget.allows_stable_frequencies && has_score_cursor(request);
-        let searcher = create_searcher(index, is_stable, budget)?;
+        let searcher = create_searcher(index, budget);
         let count_token = |token: &str| Ok((token.to_owned(), searcher.count_documents(token)?));
         let field = TokenStatistics {
             document_count: searcher.get_statistics().document_count,

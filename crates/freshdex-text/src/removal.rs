@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use freshdex_core::{EntryId, Version};
 
 use crate::TextSource;
-use crate::bm25::decode_norm;
+use crate::bm25::{decode_norm, encode_norm};
 use crate::prefetch::PrefetchQueue;
 use crate::sync::atomic::AtomicU64;
 
@@ -20,20 +20,22 @@ pub const GROUP_LENGTH: u32 = u64::BITS;
 /// The number of removals whose cache misses overlap.
 const WINDOW_LENGTH: usize = 32;
 
-/// Sums over a set of entries that follow from their norms alone, so that a removal exactly undoes an append.
+/// Sums over a set of entries. A removal exactly undoes an append, so they do not depend on the sources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EntryTotals {
     /// The number of entries with at least one token.
     pub(crate) document_count: u64,
+    pub(crate) token_count: u64,
     /// The sum of the token counts, each rounded down as in its norm.
     pub(crate) rounded_token_count: u64,
 }
 
 impl EntryTotals {
-    pub(crate) fn from_norm(norm: u8) -> Self {
+    pub(crate) fn from_token_count(token_count: u32) -> Self {
         Self {
-            document_count: u64::from(norm > 0),
-            rounded_token_count: decode_norm(norm).into(),
+            document_count: u64::from(token_count > 0),
+            token_count: token_count.into(),
+            rounded_token_count: decode_norm(encode_norm(token_count)).into(),
         }
     }
 }
@@ -41,6 +43,7 @@ impl EntryTotals {
 impl AddAssign for EntryTotals {
     fn add_assign(&mut self, other: Self) {
         self.document_count += other.document_count;
+        self.token_count += other.token_count;
         self.rounded_token_count += other.rounded_token_count;
     }
 }
@@ -48,6 +51,7 @@ impl AddAssign for EntryTotals {
 impl SubAssign for EntryTotals {
     fn sub_assign(&mut self, other: Self) {
         self.document_count -= other.document_count;
+        self.token_count -= other.token_count;
         self.rounded_token_count -= other.rounded_token_count;
     }
 }
@@ -105,7 +109,8 @@ impl RemovalGroup {
     }
 }
 
-/// Marks the entries of `source` that are dead at `version`, and returns the totals of the others.
+/// Marks the entries of `source` that are dead at `version`, and returns the totals of the others. These *initial marks*
+/// precede all searches and removals of the source.
 ///
 /// `find_live_entries` gets up to 64 entries and returns a mask with bit `i` set if entry `i` is live.
 pub fn mark_dead_entries(
@@ -114,27 +119,38 @@ pub fn mark_dead_entries(
     mut find_live_entries: impl FnMut(&[EntryId]) -> u64,
 ) -> EntryTotals {
     let entry_count = source.get_entry_count();
-    let mut live_totals = source.get_totals(entry_count);
+    let mut live_bitmap = Vec::new();
     let mut entries = Vec::new();
     for start in (0..entry_count).step_by(GROUP_LENGTH as usize) {
         let length = GROUP_LENGTH.min(entry_count - start);
         entries.clear();
         entries.extend((start..start + length).map(|ordinal| source.get_entry(ordinal)));
-        let mut dead_mask = !find_live_entries(&entries) & u64::MAX >> (GROUP_LENGTH - length);
-        if dead_mask != 0 {
-            source.mark_entries(start / GROUP_LENGTH, dead_mask, version);
+        let group_mask = u64::MAX >> (GROUP_LENGTH - length);
+        let live_mask = find_live_entries(&entries) & group_mask;
+        if live_mask != group_mask {
+            source.mark_entries(start / GROUP_LENGTH, group_mask & !live_mask, version);
+            if let TextSource::Segment(segment) = source {
+                segment.removal_log.set_start_version(version);
+            }
         }
-        while dead_mask != 0 {
-            let norm = source.get_norm(start + dead_mask.trailing_zeros());
-            live_totals -= EntryTotals::from_norm(norm);
-            dead_mask &= dead_mask - 1;
+        live_bitmap.push(live_mask);
+    }
+    if let TextSource::Segment(segment) = source {
+        segment.load_token_counts(&live_bitmap);
+    }
+    let mut live_totals = EntryTotals::default();
+    for (group_index, mut live_mask) in (0..).zip(live_bitmap) {
+        while live_mask != 0 {
+            let ordinal = group_index * GROUP_LENGTH + live_mask.trailing_zeros();
+            live_totals += source.get_entry_totals(ordinal);
+            live_mask &= live_mask - 1;
         }
     }
     live_totals
 }
 
 /// Marks the entries with `entry_versions` as dead from `version` on, and returns their totals. Ignores the versions
-/// that no entry of `sources` has.
+/// that no unmarked entry of `sources` has.
 pub fn mark_removed_entries(
     sources: &[TextSource],
     entry_versions: &[Version],
@@ -153,13 +169,9 @@ pub fn mark_removed_entries(
         for (prediction, &entry_version) in predictions.into_iter().zip(window) {
             if let Some((source, predicted_ordinal)) = prediction
                 && let Some(ordinal) = source.find_ordinal_near(predicted_ordinal, entry_version)
+                && source.remove_entry(ordinal, version)
             {
-                source.mark_entries(
-                    ordinal / GROUP_LENGTH,
-                    1 << (ordinal % GROUP_LENGTH),
-                    version,
-                );
-                totals += EntryTotals::from_norm(source.get_norm(ordinal));
+                totals += source.get_entry_totals(ordinal);
             }
         }
     }

@@ -3,10 +3,9 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use freshdex_core::{EntryId, Result, Version};
+use freshdex_core::{EntryId, Version};
 
 use crate::bm25::decode_norm;
-use crate::budget::Budget;
 use crate::prefetch::PrefetchQueue;
 use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
@@ -39,17 +38,6 @@ impl TextSource {
     #[inline]
     pub fn estimate_token_count(&self, ordinal: u32) -> u32 {
         decode_norm(self.get_norm(ordinal))
-    }
-
-    /// Returns the exact number of tokens of an entry.
-    pub(crate) fn count_tokens(&self, ordinal: u32, budget: &Budget) -> Result<u64> {
-        Ok(match self {
-            Self::Memtable(memtable) => {
-                memtable.get_statistics(ordinal + 1).token_count
-                    - memtable.get_statistics(ordinal).token_count
-            }
-            Self::Segment(segment) => segment.load_token_counts(budget)?[ordinal as usize].into(),
-        })
     }
 
     /// Appends the entry of each of `ordinals`.
@@ -110,6 +98,18 @@ impl TextSource {
         }
     }
 
+    /// Returns the totals of one entry without an initial mark.
+    #[inline]
+    pub(crate) fn get_entry_totals(&self, ordinal: u32) -> EntryTotals {
+        EntryTotals::from_token_count(match self {
+            Self::Memtable(memtable) => {
+                let sum_tokens = |entry_count| memtable.get_statistics(entry_count).token_count;
+                (sum_tokens(ordinal + 1) - sum_tokens(ordinal)) as u32
+            }
+            Self::Segment(segment) => segment.get_token_count(ordinal),
+        })
+    }
+
     #[inline(never)]
     pub(crate) fn get_removal_group(&self, group_index: u32) -> &RemovalGroup {
         match self {
@@ -121,14 +121,23 @@ impl TextSource {
     pub(crate) fn mark_entries(&self, group_index: u32, mask: u64, version: Version) {
         match self {
             Self::Memtable(memtable) => memtable.mark_entries(group_index, mask, version),
-            Self::Segment(segment) => {
-                segment
-                    .removal_versions
-                    .record_removals(group_index * GROUP_LENGTH, mask, version);
-                self.get_removal_group(group_index)
-                    .mark_entries(mask, version);
-            }
+            Self::Segment(_) => self
+                .get_removal_group(group_index)
+                .mark_entries(mask, version),
         }
+    }
+
+    /// Marks an entry as dead from exactly `version` on. Returns false if it is already marked.
+    pub(crate) fn remove_entry(&self, ordinal: u32, version: Version) -> bool {
+        let (group_index, bit) = (ordinal / GROUP_LENGTH, 1 << (ordinal % GROUP_LENGTH));
+        if self.get_removal_group(group_index).load_marks(version).mask & bit != 0 {
+            return false;
+        }
+        if let Self::Segment(segment) = self {
+            segment.removal_log.append_removal(ordinal, version);
+        }
+        self.mark_entries(group_index, bit, version);
+        true
     }
 
     /// Returns an ordinal near that of the entry with `version`, or `None` if the source cannot have such an entry.

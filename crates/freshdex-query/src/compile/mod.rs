@@ -364,7 +364,7 @@ impl<'a> Compiler<'a> {
             Error::invalid_request(format!("field [{name}] is not an indexed text field"))
         })?;
         self.context.budget.charge_work(10_000)?;
-        let searcher = create_searcher(index, self.context.has_score_cursor, self.context.budget)?;
+        let searcher = create_searcher(index, self.context.budget);
         Ok((index, searcher))
     }
 

@@ -96,7 +96,7 @@ pub fn evaluate_aggregation(
     let buckets = match aggregation.kind {
         AggregationKind::Filter(ref query) => {
             vec![build_bucket(Scalar::Integer(0), &|(snapshot, key, row)| {
-                evaluate_query(snapshot, query, key, row, false).is_some()
+                evaluate_query(snapshot, query, key, row).is_some()
             })]
         }
         AggregationKind::Cardinality(_) => {

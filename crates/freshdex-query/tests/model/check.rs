@@ -234,6 +234,12 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
                 .filter(|tokens| tokens.contains(token))
                 .count();
             let actual = searcher.count_documents(token).unwrap() as usize;
+            let exact_searcher = searcher.clone().with_stable_frequencies(true);
+            assert_eq!(
+                exact_searcher.count_documents(token).unwrap() as usize,
+                expected
+            );
+            assert_eq!(exact_searcher.get_statistics(), statistics);
             // Only a large table has lists that are sampled.
             let tolerance = if documents.len() > 500 {
                 expected / 10
@@ -246,14 +252,6 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
             );
         }
     }
-}
-
-fn has_score_cursor(request: &SearchRequest) -> bool {
-    request.sort.len() > 1
-        && request
-            .sort
-            .iter()
-            .any(|key| key.target == SortTarget::Score)
 }
 
 /// Returns all matches with their keys, in the expected order apart from ties between shards.
@@ -272,18 +270,14 @@ fn rank_model_rows<'a>(
     let mut matches = Vec::new();
     for (shard_id, ShardView { snapshot, table }) in (0..).zip(shards) {
         for (key, row) in &table.rows {
-            let Some(score) = evaluate_query(
-                snapshot,
-                &request.query,
-                key,
-                row,
-                has_score_cursor(request),
-            ) else {
+            let Some(score) = evaluate_query(snapshot, &request.query, key, row) else {
                 continue;
             };
-            if request.post_filter.as_ref().is_some_and(|filter| {
-                evaluate_query(snapshot, filter, key, row, has_score_cursor(request)).is_none()
-            }) {
+            if request
+                .post_filter
+                .as_ref()
+                .is_some_and(|filter| evaluate_query(snapshot, filter, key, row).is_none())
+            {
                 continue;
             }
             let sort_values = sort_keys
@@ -397,14 +391,7 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         .filter(|_| !request.aggregations.is_empty())
         .collect();
     let is_match = |(snapshot, key, row): &ShardRow| {
-        evaluate_query(
-            snapshot,
-            &request.query,
-            key,
-            row,
-            has_score_cursor(request),
-        )
-        .is_some()
+        evaluate_query(snapshot, &request.query, key, row).is_some()
     };
     let rows: Vec<_> = all_rows.iter().copied().filter(is_match).collect();
     let expected_aggregations: Vec<_> = request

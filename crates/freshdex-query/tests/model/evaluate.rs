@@ -19,15 +19,8 @@ use crate::generate::DEFINITION;
 use crate::table::{Row, convert_to_f64};
 
 /// Returns the row's score, or `None` if it does not match. A `knn` clause matches regardless of its `k`.
-pub fn evaluate_query(
-    snapshot: &Snapshot,
-    query: &Query,
-    key: &str,
-    row: &Row,
-    has_score_cursor: bool,
-) -> Option<f32> {
-    let evaluate_child =
-        |child: &Query| evaluate_query(snapshot, child, key, row, has_score_cursor);
+pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) -> Option<f32> {
+    let evaluate_child = |child: &Query| evaluate_query(snapshot, child, key, row);
     let score_vector = |field_id, vector: &[f32]| {
         row.get_vector(field_id)
             .map(|stored| ExactScorer::new(VectorSpace::L2, vector).compute_score(&stored))
@@ -95,15 +88,12 @@ pub fn evaluate_query(
         } => {
             let scores: Vec<f32> = tokens
                 .iter()
-                .filter_map(|token| {
-                    score_phrase(snapshot, has_score_cursor, *field_id, &[token], row)
-                })
+                .filter_map(|token| score_phrase(snapshot, *field_id, &[token], row))
                 .collect();
             (scores.len() >= *minimum_match_count as usize).then(|| sum_scores(scores) as f32)
         }
         Query::Phrase { field_id, tokens } => score_phrase(
             snapshot,
-            has_score_cursor,
             *field_id,
             &tokens
                 .iter()
@@ -201,13 +191,7 @@ fn sum_scores(scores: impl IntoIterator<Item = f32>) -> f64 {
 }
 
 /// Returns the BM25 score of consecutive tokens.
-fn score_phrase(
-    snapshot: &Snapshot,
-    has_score_cursor: bool,
-    field_id: FieldId,
-    phrase: &[&str],
-    row: &Row,
-) -> Option<f32> {
+fn score_phrase(snapshot: &Snapshot, field_id: FieldId, phrase: &[&str], row: &Row) -> Option<f32> {
     let values = row.list_tokens(field_id);
     let frequency = values
         .iter()
@@ -219,7 +203,7 @@ fn score_phrase(
             .get_text_index(field_id)
             .unwrap()
             .create_searcher(|| false)
-            .with_stable_frequencies(has_score_cursor);
+            .with_stable_frequencies(true);
         let bm25 = Bm25::new(searcher.get_statistics());
         let weight = sum_scores(
             phrase

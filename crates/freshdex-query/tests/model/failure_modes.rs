@@ -437,7 +437,7 @@ fn patches_of_hot_keys_keep_other_fields_through_flush_merge_and_takeover() {
 }
 
 #[test]
-fn score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete() {
+fn search_uses_sampled_frequencies_until_the_upgrade_is_complete() {
     let mut harness = Harness::new(0, 0);
     let build_row = |index| build_write(OperationKind::Index, index, json!({"title": "kettle"}));
     harness.apply_writes(&(0..20_000).map(build_row).collect::<Vec<_>>());
@@ -454,19 +454,23 @@ fn score_cursor_uses_sampled_frequencies_until_the_upgrade_is_complete() {
             .collect::<Vec<_>>(),
     );
     let snapshot = harness.get_view(Role::Owner).snapshot;
-    let mut request = build_request(build_match("kettle"), 1);
-    let collect_statistics = |request: &SearchRequest, is_stable: bool| {
+    let request = build_request(build_match("kettle"), 1);
+    let count_documents = |is_stable: bool| {
         let budget = Budget::new(&|| false).with_stable_frequencies(is_stable);
-        format!(
-            "{:?}",
-            collect_text_statistics(&snapshot, request, &budget).unwrap()
-        )
+        let mut statistics = collect_text_statistics(&snapshot, &request, &budget).unwrap();
+        let (field_id, field) = statistics.0.pop_first().unwrap();
+        (field_id, field.document_frequencies["kettle"])
     };
-    let sampled = collect_statistics(&request, true);
-    request.sort = vec![build_sort_key("price", true); 2];
-    request.sort[0].target = SortTarget::Score;
-    assert_ne!(collect_statistics(&request, true), sampled);
-    assert_eq!(collect_statistics(&request, false), sampled);
+    let (field_id, exact_count) = count_documents(true);
+    let live_indexes = (0..20_000).filter(|index| index * index % 11 >= 4);
+    assert_eq!(exact_count, live_indexes.count() as u64);
+    let index = snapshot.get_text_index(field_id).unwrap();
+    let sampled_count = index
+        .create_searcher(|| false)
+        .count_documents("kettle")
+        .unwrap();
+    assert_ne!(exact_count, sampled_count);
+    assert_eq!(count_documents(false).1, sampled_count);
 }
 
 #[test]
@@ -498,7 +502,7 @@ fn known_issue_flush_changes_a_score_cursor_until_the_upgrade_is_complete() {
 }
 
 #[test]
-fn exact_token_count_is_completed_by_searches_that_exceed_their_deadlines() {
+fn first_search_of_a_file_has_the_exact_token_count_within_its_time_slice() {
     let mut harness = Harness::new(0, 0);
     let get_length = |index| 41 + index as u64 % 100;
     let build_row = |index| {
@@ -514,39 +518,15 @@ fn exact_token_count_is_completed_by_searches_that_exceed_their_deadlines() {
     harness.apply_writes(&Vec::from_iter((2000..2100).map(build_row)));
     harness.apply_writes(&Vec::from_iter((1500..2050).map(build_delete)));
     let snapshot = harness.get_view(Role::Owner).snapshot;
-    let mut request = build_request(build_match("w1"), 1);
-    request.sort = vec![build_sort_key("price", true); 2];
-    request.sort[0].target = SortTarget::Score;
-    let run_attempt = || {
-        let check_count = std::cell::Cell::new(0);
-        let is_exceeded = || check_count.replace(check_count.get() + 1) > 2;
-        collect_text_statistics(&snapshot, &request, &Budget::new(&is_exceeded))
-    };
-    let time_slice = std::time::Duration::from_micros(100);
-    let run_time_slice = || {
-        collect_text_statistics(
-            &snapshot,
-            &request,
-            &Budget::unlimited().with_time_slice(time_slice),
-        )
-    };
-    assert!(run_time_slice().is_err());
-    assert!(run_attempt().is_err());
-    let mut statistics = (0..100).find_map(|_| run_attempt().ok()).unwrap();
+    let request = build_request(build_match("w1"), 1);
     let expected_count: u64 = (0..1500).chain(2050..2100).map(get_length).sum();
-    assert_eq!(
-        statistics.0.pop_first().unwrap().1.token_count,
-        expected_count
-    );
-    assert!(run_time_slice().is_ok());
-
-    // Snapshots with different dead entries share a file's cached sums.
     harness.apply_writes(&Vec::from_iter((1490..1500).map(build_delete)));
     let new_snapshot = harness.get_view(Role::Owner).snapshot;
     let new_count = expected_count - (1490..1500).map(get_length).sum::<u64>();
     let count_tokens = |snapshot| {
-        let mut statistics =
-            collect_text_statistics(snapshot, &request, &Budget::unlimited()).unwrap();
+        // The search fails if it works long enough to check its deadline.
+        let budget = Budget::new(&|| true);
+        let mut statistics = collect_text_statistics(snapshot, &request, &budget).unwrap();
         statistics.0.pop_first().unwrap().1.token_count
     };
     assert_eq!(

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use arena::Arena;
 pub(crate) use arena::{ListState, Occurrence};
 use freshdex_core::{EntryId, Version};
-use paged_array::PagedArray;
+pub(crate) use paged_array::PagedArray;
 use term_table::{TermKey, TermTable};
 pub use writer::TextMemtableWriter;
 
@@ -123,6 +123,7 @@ impl TextMemtable {
         let record = self.entries.get_element(ordinal);
         EntryTotals {
             document_count: record.document_count.load(Relaxed).into(),
+            token_count: record.token_count.load(Relaxed),
             rounded_token_count: record.rounded_token_count.load(Relaxed),
         }
     }

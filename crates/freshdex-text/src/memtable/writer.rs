@@ -73,8 +73,9 @@ impl TextMemtableWriter {
         let previous_token_count = self.token_count;
         self.tokenize_values(ordinal, values);
         self.insert_tokens(ordinal);
-        let norm = encode_norm((self.token_count - previous_token_count) as u32);
-        let entry_totals = EntryTotals::from_norm(norm);
+        let token_count = (self.token_count - previous_token_count) as u32;
+        let norm = encode_norm(token_count);
+        let entry_totals = EntryTotals::from_token_count(token_count);
         self.totals += entry_totals;
 
         let record = self.memtable.entries.get_element(ordinal);

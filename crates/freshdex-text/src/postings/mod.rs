@@ -137,6 +137,13 @@ impl<'a> Postings<'a> {
             .unwrap_or_else(read_frequency)
     }
 
+    /// Yields the frequency of each posting.
+    #[inline]
+    pub fn list_frequencies(&self) -> impl Iterator<Item = u32> {
+        let mut bytes = &self.bytes[self.layout.positions..];
+        (0..self.header.posting_count).map(move |_| positions::read_positions(&mut bytes, |_| {}))
+    }
+
     /// Sets the bit of each ordinal in `windows`. Bit 0 of `bitmap` stands for the first ordinal of `windows`.
     pub fn mark_ordinals(&self, windows: Range<usize>, bitmap: &mut [u64]) {
         let set_bit = |bitmap: &mut [u64], index: usize| bitmap[index / 64] |= 1 << (index % 64);

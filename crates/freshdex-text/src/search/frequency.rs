@@ -1,20 +1,21 @@
 //! The number of live entries in a term's lists. `docs/guarantees.md` states the error bounds.
 //!
-//! Checking every posting would cost more than the search. Nearly all terms have the same fraction of dead entries as
+//! Exact counts rely on the segments' caches, which follow the newest snapshots. Pinned snapshots therefore sample, as do
+//! all searches below cluster version 3. Nearly all terms have the same fraction of dead entries as
 //! the whole field, and a small sample tests that. A term that fails the test is sampled until enough live entries are
 //! seen, or counted. Samples are stratified and depend only on the lists, so a snapshot always gives the same scores.
 
 use std::ops::Range;
 
-use freshdex_core::Version;
+use freshdex_core::{Result, Version};
 use smallvec::SmallVec;
 
 use super::TextSearcher;
 use super::term_query::TermCounts;
 use super::view::SourceView;
-use crate::TextMemtable;
 use crate::postings::{BATCH_CAPACITY, Cursor, Postings};
 use crate::prefetch::PrefetchQueue;
+use crate::{TextMemtable, TextSource};
 
 /// The size of the test sample if no entry is dead. It grows with the inverse cube of the live fraction.
 const MIN_TEST_SIZE: f64 = 23.0;
@@ -270,19 +271,35 @@ impl<'s> SegmentLists<'s> {
     }
 
     fn count_live_postings(&self) -> u64 {
+        let budget = &self.searcher.budget;
+        let count_list = |(view, postings): (&SourceView, &Postings)| {
+            let count_postings = || self.count_unmarked_postings(view, postings);
+            let result = match view.source {
+                TextSource::Segment(segment) => {
+                    segment.load_live_count(postings, view.version, budget, count_postings)
+                }
+                TextSource::Memtable(_) => count_postings(),
+            };
+            // The budget retains a failure.
+            u64::from(result.unwrap_or_default())
+        };
+        self.list_sources().map(count_list).sum()
+    }
+
+    /// Returns the number of `postings` whose entries have no mark that applies to the snapshot.
+    fn count_unmarked_postings(&self, view: &SourceView, postings: &Postings) -> Result<u32> {
         let mut batch = [0; BATCH_CAPACITY];
         let mut live_count = 0;
-        for (view, postings) in self.list_sources() {
-            let mut cursor = Cursor::new(postings);
-            while let length @ 1.. = cursor.read_ordinals(&mut batch)
-                && self.searcher.budget.charge_work(length).is_ok()
-            {
-                live_count += view.count_live_entries(&batch[..length], &*self.searcher.is_live);
-                if let Some(end) = view.find_end_of_dead_groups(batch[length - 1]) {
-                    cursor.skip_blocks_before(end);
-                }
+        let mut cursor = Cursor::new(postings);
+        while let length @ 1.. = cursor.read_ordinals(&mut batch) {
+            self.searcher.budget.charge_work(length)?;
+            for &ordinal in &batch[..length] {
+                live_count += u32::from(view.is_entry_live(ordinal, &*self.searcher.is_live));
+            }
+            if let Some(end) = view.find_end_of_dead_groups(batch[length - 1]) {
+                cursor.skip_blocks_before(end);
             }
         }
-        live_count
+        Ok(live_count)
     }
 }

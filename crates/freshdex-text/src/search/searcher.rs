@@ -122,31 +122,11 @@ impl<'a> TextSearcher<'a> {
     /// merge changes them. A repeatable searcher keeps its estimates, because its sources never change.
     pub fn with_stable_frequencies(mut self, is_stable: bool) -> Self {
         self.has_exact_frequencies = is_stable && !self.is_repeatable;
-        if self.has_exact_frequencies && self.statistics.document_count < self.stored_document_count
-        {
-            for view in &self.views {
-                if let TextSource::Segment(segment) = view.source {
-                    segment
-                        .removal_versions
-                        .start_recording(view.source.get_entry_count());
-                }
-            }
-            let errors = (self.views.iter())
-                .map(|view| view.sum_rounding_errors(&*self.is_live, &self.budget));
-            // The budget retains a failure.
-            let omitted_count = errors.sum::<Result<u64>>().unwrap_or_default();
-            self.statistics.token_count = self.live_totals.rounded_token_count + omitted_count;
+        if self.has_exact_frequencies {
+            self.statistics.token_count = self.live_totals.token_count;
             self.bm25 = Bm25::new(self.statistics);
         }
         self
-    }
-
-    /// Returns the size of the postings that [`Self::with_stable_frequencies`] would read. Each file is read only once.
-    pub fn estimate_scan_bytes(&self) -> u64 {
-        if self.is_repeatable || self.statistics.document_count == self.stored_document_count {
-            return 0;
-        }
-        self.views.iter().map(SourceView::estimate_scan_bytes).sum()
     }
 
     /// Skips the counting of live entries, which makes the weights of terms arbitrary.
@@ -167,7 +147,8 @@ impl<'a> TextSearcher<'a> {
         self.statistics
     }
 
-    /// Returns the number of live entries that contain `token`. For a long list with dead entries, it is an estimate.
+    /// Returns the number of live entries that contain `token`. For a long list with dead entries, it is an estimate
+    /// without [`Self::with_stable_frequencies`].
     pub fn count_documents(&self, token: &str) -> Result<u64> {
         let (_, counts) = self.find_lists(&[token], ListUsage::default())?;
         Ok(counts[0].live_count)

@@ -6,7 +6,7 @@
 mod dictionary;
 mod footer;
 mod lengths;
-mod removal_versions;
+mod live_counts;
 mod renumbering;
 mod summary;
 mod writer;
@@ -20,7 +20,7 @@ use footer::{FOOTER_BYTES, Footer};
 use freshdex_core::integrity::BlockVerifier;
 use freshdex_core::{EntryId, Error, Result, Version};
 use lengths::EntryLengths;
-use removal_versions::RemovalVersions;
+use live_counts::{LiveCountCache, RemovalLog};
 use summary::EntrySummary;
 pub use writer::write_segment;
 
@@ -40,8 +40,9 @@ pub struct TextSegment {
     bytes: Bytes,
     footer: Footer,
     summary: OnceLock<EntrySummary>,
-    lengths: EntryLengths,
-    pub(crate) removal_versions: RemovalVersions,
+    lengths: OnceLock<EntryLengths>,
+    pub(crate) removal_log: RemovalLog,
+    live_counts: LiveCountCache,
     verifier: BlockVerifier,
 }
 
@@ -72,8 +73,9 @@ impl TextSegment {
             bytes,
             footer,
             summary: OnceLock::new(),
-            lengths: EntryLengths::default(),
-            removal_versions: RemovalVersions::default(),
+            lengths: OnceLock::new(),
+            removal_log: RemovalLog::new(),
+            live_counts: LiveCountCache::new(terms_end as usize),
             verifier: BlockVerifier::default(),
         })
     }

@@ -3,6 +3,7 @@
 use freshdex_core::Version;
 
 use super::TextSegment;
+use crate::bm25::decode_norm;
 use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 
 pub struct EntrySummary {
@@ -27,7 +28,7 @@ impl EntrySummary {
         let mut range_starts = Vec::new();
         let mut totals = EntryTotals::default();
         for ordinal in 0..entry_count {
-            totals += EntryTotals::from_norm(segment.get_norm(ordinal));
+            totals += EntryTotals::from_token_count(decode_norm(segment.get_norm(ordinal)));
             let range =
                 ((segment.get_entry(ordinal).version - first_version) >> range_bits) as usize;
             if range >= range_starts.len() {
@@ -35,6 +36,7 @@ impl EntrySummary {
             }
         }
         range_starts.push(entry_count);
+        totals.token_count = segment.get_statistics().token_count;
         Self {
             totals,
             removal_groups: (0..group_count).map(|_| RemovalGroup::default()).collect(),

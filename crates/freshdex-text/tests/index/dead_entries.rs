@@ -302,30 +302,114 @@ fn exact_statistics_of_an_old_snapshot_need_no_row_directory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each search counts all postings again")]
-fn known_issue_exact_statistics_are_linear_in_the_postings() {
+fn repeated_exact_count_reads_only_the_new_removals() {
     const ENTRY_COUNT: u64 = 120_000;
     let sources = create_segments(&vec!["red".to_owned(); ENTRY_COUNT as usize], 1);
     let mut field = create_snapshot(&sources);
-    field.live_totals -= mark_removed_entries(&sources, &[1], ENTRY_COUNT + 1);
-    // A search polls for its cancellation after a fixed number of postings.
-    let count_polls = |is_stable| {
-        let poll_count = std::cell::Cell::new(0);
-        let is_cancelled = || {
-            poll_count.set(poll_count.get() + 1);
-            false
+    for removed_count in 1..5 {
+        field.version = ENTRY_COUNT + removed_count;
+        field.live_totals -= mark_removed_entries(&sources, &[removed_count], field.version);
+        // A search polls for its cancellation after a fixed number of postings.
+        let count_documents = |is_cancelled: bool| {
+            TextSearcher::new(field, |_| unreachable!(), move || is_cancelled)
+                .with_stable_frequencies(true)
+                .count_documents("red")
+                .ok()
         };
-        TextSearcher::new(field, |entry| entry.version != 1, is_cancelled)
-            .with_stable_frequencies(is_stable)
-            .count_documents("red")
-            .unwrap();
-        poll_count.get()
+        if removed_count == 1 {
+            assert_eq!(count_documents(true), None);
+        }
+        assert_eq!(
+            count_documents(removed_count > 1),
+            Some(ENTRY_COUNT - removed_count)
+        );
+    }
+}
+
+#[test]
+fn exact_statistics_equal_those_of_the_live_texts_in_any_order_of_snapshots() {
+    const ENTRY_COUNT: u64 = 6000;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let texts = Vec::from_iter((0..ENTRY_COUNT).map(|_| {
+        let word_count = rng.random_range(0..300);
+        let words = (0..word_count).map(|_| format!("w{} ", 3000f64.powf(rng.random()) as u32));
+        String::from_iter(words)
+    }));
+    let removal_versions =
+        Vec::from_iter(texts.iter().map(|_| ENTRY_COUNT + rng.random_range(1..60)));
+    let is_live_at =
+        |entry_version: Version, version| removal_versions[entry_version as usize - 1] > version;
+    let sources = create_segments(&texts, 2);
+    let mut version = ENTRY_COUNT + 5;
+    let mut live_totals = EntryTotals::default();
+    for source in &sources {
+        live_totals += mark_dead_entries(source, version, |entries| {
+            let bits = entries
+                .iter()
+                .map(|entry| u64::from(is_live_at(entry.version, version)));
+            bits.enumerate().map(|(index, bit)| bit << index).sum()
+        });
+    }
+    let mut snapshots = Vec::new();
+    for _ in 0..50 {
+        // The first batch repeats initial marks, like one that was applied during the scan of a new file.
+        let removed = (1..)
+            .zip(&removal_versions)
+            .filter(|removal| *removal.1 == version);
+        let removed = Vec::from_iter(removed.map(|removal| removal.0));
+        live_totals -= mark_removed_entries(&sources, &removed, version);
+        snapshots.push(FieldSnapshot {
+            sources: &sources,
+            version,
+            live_totals,
+        });
+        version += 1;
+        for _ in 0..4 {
+            let field = *snapshots.choose(rng).unwrap();
+            let token = format!("w{}", [1, 2, 30, 31, 200, 201, 2000].choose(rng).unwrap());
+            let is_live = |entry: EntryId| is_live_at(entry.version, field.version);
+            let searcher =
+                TextSearcher::new(field, is_live, || false).with_stable_frequencies(true);
+            let mut expected = (0, 0);
+            for (_, text) in (1..)
+                .zip(&texts)
+                .filter(|text| is_live_at(text.0, field.version))
+            {
+                expected.0 += text.split_terminator(' ').count() as u64;
+                expected.1 += u64::from(text.split(' ').any(|word| word == token));
+            }
+            let actual = (
+                searcher.get_statistics().token_count,
+                searcher.count_documents(&token).unwrap(),
+            );
+            assert_eq!(actual, expected, "{token} at version {}", field.version);
+        }
+    }
+}
+
+#[test]
+fn snapshot_before_the_initial_marks_does_not_share_cached_counts() {
+    let texts = vec!["red".to_owned(); 640];
+    let unmarked_sources = create_segments(&texts, 1);
+    let mut old_field = create_snapshot(&unmarked_sources);
+    old_field.version = 700;
+    old_field.live_totals -= mark_removed_entries(&unmarked_sources, &[1], 700);
+    let sources = create_segments(&texts, 1);
+    old_field.sources = &sources;
+    let new_field = FieldSnapshot {
+        sources: &sources,
+        version: 800,
+        live_totals: mark_dead_entries(&sources[0], 800, |_| !1),
     };
-    assert!(count_polls(false) <= 1);
-    // The first search fills the segment's caches.
-    count_polls(true);
-    assert!(
-        count_polls(true) <= 1,
-        "known issue: each search counts all postings again"
+    let count_documents = |field| {
+        let searcher = TextSearcher::new(field, |entry| entry.version != 1, || false);
+        searcher
+            .with_stable_frequencies(true)
+            .count_documents("red")
+            .unwrap()
+    };
+    assert_eq!(
+        [old_field, new_field, old_field].map(count_documents),
+        [639, 630, 639]
     );
 }

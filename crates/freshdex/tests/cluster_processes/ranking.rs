@@ -407,14 +407,15 @@ async fn known_issue_knn_pages_differ_across_a_merge_and_a_restart() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a flush changes the scores")]
-async fn known_issue_flush_changes_the_scores_of_pages_without_a_second_sort_key() {
-    let shop = Shop::create_index().await.unwrap();
-    let [first, flushed, _] = shop
-        .list_first_pages_across_maintenance(6, &[])
-        .await
-        .unwrap();
-    assert!(first == flushed, "known issue: a flush changes the scores");
+async fn pages_in_the_default_order_are_the_same_after_a_flush_and_a_purge() -> Result<()> {
+    for max_word_count in [6, 200] {
+        let shop = Shop::create_index().await?;
+        let pages = shop
+            .list_first_pages_across_maintenance(max_word_count, &[])
+            .await?;
+        assert_eq!([&pages[1], &pages[2]], [&pages[0]; 2]);
+    }
+    Ok(())
 }
 
 #[tokio::test]
