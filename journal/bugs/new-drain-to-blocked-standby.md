@@ -11,4 +11,7 @@ The tester's script now shows a pause of 2.1 s instead of 18.6 s.
 
 **First attempt.** It lacked those retries, so a fault of 3 s delayed a drain on two nodes by 30 s: `drain_to_the_only_other_node_ends_soon_after_its_fault`.
 
-**Cost.** Each failed retry pauses writes for about 2 s.
+**Second attempt.** Each failed retry paused writes for about 2 s, and the two-node limit of `draining_node_keeps_its_shard_until_another_node_can_take_it_over` was raised from 0.5 to 3 s for that,
+which the owners tester reported. The limit is 0.5 s again, with which 4 of 4 seeds failed. A retry now waits until the standby has read the manifest and listed the log within 1 s (`coordinator/takeover_probe.rs`).
+
+**Cost.** A retry still pauses writes for about 2 s if the probe does not show the fault, or when the exclusion itself ends after 30, 60, 120 s and so on.

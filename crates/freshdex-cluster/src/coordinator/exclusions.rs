@@ -12,7 +12,10 @@ use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
 use super::Coordinator;
+use super::store_task::StoreTask;
+use super::takeover_probe::spawn_takeover_probes;
 use crate::catalog::{NodeId, ShardKey};
+use crate::rpc::Context;
 
 /// The second blocked owner in a row keeps the shard for this long, the third for three times as long, and so on.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -21,7 +24,8 @@ const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const EXCLUSION_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
-/// A draining owner without any other successor tries an excluded node again after its period divided by this.
+/// A draining owner without any other successor tries an excluded node again after its period divided by this, once
+/// that node can read the shard.
 const DRAIN_RETRY_DIVISOR: u32 = 10;
 
 /// An exclusion is forgotten after this many of its periods.
@@ -63,6 +67,9 @@ struct Exclusion {
     epoch: Epoch,
     failure_time: Time,
     period: Duration,
+    probe_task: Option<StoreTask<()>>,
+    /// A probe has succeeded since the delay of a drain's retry ended.
+    is_retry_due: bool,
 }
 
 #[derive(Default)]
@@ -89,6 +96,8 @@ impl Exclusions {
             epoch,
             failure_time: now,
             period: period.min(EXCLUSION_PERIOD * MAX_BACKOFF_FACTOR),
+            probe_task: None,
+            is_retry_due: false,
         };
         exclusions.insert(node_id, exclusion);
         is_new
@@ -119,14 +128,9 @@ impl Exclusions {
         let is_drain_blocked = (self.staying_nodes.iter())
             .all(|node_id| node_ids.contains(node_id) && Some(*node_id) != owner);
         node_ids.retain(|node_id| {
-            let Exclusion {
-                failure_time,
-                period,
-                ..
-            } = self.by_shard[&key][node_id];
-            let is_retry_due =
-                is_drain_blocked && now >= failure_time + period / DRAIN_RETRY_DIVISOR;
-            Some(&failure_time) >= eviction_time && !is_retry_due
+            let exclusion = &self.by_shard[&key][node_id];
+            Some(&exclusion.failure_time) >= eviction_time
+                && !(is_drain_blocked && exclusion.is_retry_due)
         });
         node_ids
     }
@@ -158,6 +162,25 @@ impl Exclusions {
 }
 
 impl Coordinator {
+    /// Only reports of cluster version 3 cause an exclusion, so every excluded node knows the probe.
+    pub(super) fn poll_takeover_probes(&mut self, context: &Context) {
+        for (&key, exclusions) in &mut self.exclusions.by_shard {
+            let owner = (self.state.find_placement(key)).and_then(|placement| placement.owner);
+            let is_owner_draining = owner.is_some_and(|owner| self.state.draining.contains(&owner));
+            for (&node_id, exclusion) in exclusions {
+                let retry_time = exclusion.failure_time + exclusion.period / DRAIN_RETRY_DIVISOR;
+                if StoreTask::take_result(&mut exclusion.probe_task).is_some() {
+                    exclusion.is_retry_due = true;
+                } else if !is_owner_draining || !self.exclusions.staying_nodes.contains(&node_id) {
+                    exclusion.probe_task = None;
+                } else if !exclusion.is_retry_due && context.now >= retry_time {
+                    let spawn_task = || spawn_takeover_probes(context, &self.host, node_id, key);
+                    exclusion.probe_task.get_or_insert_with(spawn_task);
+                }
+            }
+        }
+    }
+
     pub(super) fn update_exclusions(&mut self, now: Time) {
         let exclusions = &mut self.exclusions;
         exclusions.remove_expired_entries(now);

@@ -34,6 +34,7 @@ mod status;
 mod store_task;
 mod subscriber;
 mod supervision;
+pub(crate) mod takeover_probe;
 pub(crate) mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -395,6 +396,7 @@ impl Coordinator {
     fn plan_placement(&mut self, context: &mut Context) {
         self.update_health(context);
         self.update_exclusions(context.now);
+        self.poll_takeover_probes(context);
         self.record_drains(context.now);
         let health = self.health.get_summary();
         let now = context.now;

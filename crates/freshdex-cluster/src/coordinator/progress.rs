@@ -73,6 +73,8 @@ struct ReplicaProgress {
     report_time: Time,
     pressure: f32,
     is_saturated: bool,
+    /// The other nodes share the cause of `pressure`.
+    is_pressure_shared: bool,
     /// The read timestamp waits for this replica.
     is_in_sync: bool,
     /// An unhealthy standby would catch up and fall behind in turns, and delay writes and searches each time.
@@ -94,7 +96,9 @@ impl ShardProgress {
         }
         let has_stalled_uploads = report.state == ReplicaState::UploadsStalled;
         let state = match report.state {
-            ReplicaState::UploadsStalled | ReplicaState::Saturated => ReplicaState::Open,
+            ReplicaState::UploadsStalled
+            | ReplicaState::Saturated
+            | ReplicaState::SharedDiskSlowness => ReplicaState::Open,
             state => state,
         };
         let awaits_first_owner =
@@ -121,7 +125,9 @@ impl ShardProgress {
                 replica.applied_through = watermark.timestamp;
                 replica.epoch = watermark.epoch;
                 replica.pressure = report.pressure;
-                replica.is_saturated = report.state == ReplicaState::Saturated;
+                replica.is_pressure_shared = report.state == ReplicaState::SharedDiskSlowness;
+                replica.is_saturated =
+                    report.state == ReplicaState::Saturated || replica.is_pressure_shared;
                 replica.report_time = now;
             }
             Some(_) => {}
@@ -219,9 +225,10 @@ impl ShardProgress {
         })
     }
 
-    /// Returns the admission pressure of a node's replica, if that is open.
+    /// Returns the admission pressure of a node's replica, if that is open and the other nodes do not share the cause.
     pub(super) fn find_pressure(&self, node_id: NodeId) -> Option<f32> {
-        self.replicas.get(&node_id).map(|replica| replica.pressure)
+        let replica = self.replicas.get(&node_id)?;
+        (!replica.is_pressure_shared).then_some(replica.pressure)
     }
 
     /// Returns whether the shard has no batch of its own left that would raise its watermark to `timestamp`.

@@ -23,6 +23,7 @@ use crate::commit::staging::StagingRequest;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::administration::Administration;
+use crate::coordinator::takeover_probe::TakeoverProbeRequest;
 use crate::gateway::Gateway;
 use crate::gateway::forwarding::ForwardedCall;
 use crate::gateway::monitoring::StatisticsRequest;
@@ -170,6 +171,9 @@ impl Node {
             }
             RequestKind::StoreProbe => {
                 endpoint.serve_call::<StoreProbeRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::TakeoverProbe => {
+                endpoint.serve_call::<TakeoverProbeRequest>(coordinator, from, call_id, body)
             }
             RequestKind::LogPositions => {
                 endpoint.serve_call::<LogPositionsRequest>(replicas, from, call_id, body)

@@ -68,19 +68,27 @@ async fn write_probe(host: &ReplicaHost) -> Option<io::Result<()>> {
     host.runtime.run_with_timeout(PROBE_TIMEOUT, job).await
 }
 
-/// Returns whether two local probes in a row are slow, and the peer's probe beside the second one is prompt.
-async fn is_slower_than_peer(host: &Arc<ReplicaHost>, peer_id: NodeId) -> bool {
+enum DiskSpeed {
+    /// Also if a probe fails.
+    Normal,
+    SlowerThanPeer,
+    AsSlowAsPeer,
+}
+
+/// The disk is slow if two local probes in a row are. The peer's probe runs beside the second one.
+async fn compare_with_peer(host: &Arc<ReplicaHost>, peer_id: NodeId) -> DiskSpeed {
     if write_probe(host).await.is_some() {
-        return false;
+        return DiskSpeed::Normal;
     }
     let call = host.call_node(peer_id, DiskProbeRequest, Alternative::None);
     let peer_probe = host
         .runtime
         .run_with_timeout(PROBE_TIMEOUT / OUTLIER_FACTOR, call);
-    matches!(
-        futures::join!(write_probe(host), peer_probe),
-        (None, Some(Ok(true)))
-    )
+    match futures::join!(write_probe(host), peer_probe) {
+        (None, Some(Ok(true))) => DiskSpeed::SlowerThanPeer,
+        (None, None | Some(Ok(false))) => DiskSpeed::AsSlowAsPeer,
+        _ => DiskSpeed::Normal,
+    }
 }
 
 #[derive(Default)]
@@ -90,6 +98,8 @@ pub(super) struct DiskComparison {
     next_comparison_time: Time,
     /// Until then, the disk counts as slow.
     expiry_time: Time,
+    /// Until then, a peer's disk counts as slow too.
+    shared_expiry_time: Time,
     /// Each unfinished probe job has a clone.
     job_token: Arc<()>,
 }
@@ -102,13 +112,22 @@ impl DiskComparison {
             self.task = choose_peer(host, &mut self.comparison_count).map(|peer_id| {
                 let task_host = host.clone();
                 host.runtime.spawn(Executor::Request, async move {
-                    if is_slower_than_peer(&task_host, peer_id).await {
-                        task_host.stall_monitor.lock().disk_comparison.expiry_time =
-                            now + RESULT_RETENTION;
+                    let speed = compare_with_peer(&task_host, peer_id).await;
+                    let comparison = &mut task_host.stall_monitor.lock().disk_comparison;
+                    let expiry_time = now + RESULT_RETENTION;
+                    match speed {
+                        DiskSpeed::Normal => {}
+                        DiskSpeed::SlowerThanPeer => comparison.expiry_time = expiry_time,
+                        DiskSpeed::AsSlowAsPeer => comparison.shared_expiry_time = expiry_time,
                     }
                 })
             });
         }
         now < self.expiry_time
+    }
+
+    /// Returns whether this node's disk has lately been slow, and no compared peer's was far quicker.
+    pub(super) fn poll_shared_slowness(&mut self, host: &Arc<ReplicaHost>, now: Time) -> bool {
+        !self.poll_comparison(host, now) && now < self.shared_expiry_time
     }
 }

@@ -476,6 +476,11 @@ impl Replica {
         let preload = self.preloader.as_ref().and_then(Preloader::get_outcome);
         let state = match (engine, &self.role) {
             (Some(_), Role::Owner(_)) if self.has_stalled_uploads => ReplicaState::UploadsStalled,
+            (Some(_), Role::Standby { .. })
+                if pressure > 0.0 && self.events.host.poll_shared_disk_slowness() =>
+            {
+                ReplicaState::SharedDiskSlowness
+            }
             (Some(engine), Role::Standby { .. })
                 if engine.utilization.is_saturated()
                     && self.get_cluster_version() >= ClusterVersion::V3 =>

@@ -80,6 +80,12 @@ impl ReplicaHost {
         is_slow || is_still_slow
     }
 
+    /// Returns whether this node's cache disk is slow, and those of its peers are too. False before cluster version 3.
+    pub(super) fn poll_shared_disk_slowness(self: &Arc<Self>) -> bool {
+        let comparison = &mut self.stall_monitor.lock().disk_comparison;
+        comparison.poll_shared_slowness(self, self.runtime.get_time())
+    }
+
     /// Returns why work that began at `start_time` is stalled, if it is.
     pub(super) fn find_stall(
         self: &Arc<Self>,

@@ -1,6 +1,6 @@
 //! Tells a store request that is slow for this node from one that is slow for all, by having another node repeat it.
 //!
-//! A probe starts later than the request, and a PUT's has another path. This node therefore sends the same probe at the
+//! A probe starts later than the request, and an upload's has another path. This node therefore sends the same probe at the
 //! same time: if that is prompt too, the difference is not between the nodes.
 
 use std::sync::{Arc, OnceLock};
@@ -17,6 +17,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaHost;
+use super::storage::manifest::MANIFEST_NAME;
 use crate::catalog::NodeId;
 use crate::rpc::{Alternative, Request, RequestKind};
 
@@ -39,6 +40,8 @@ const MAX_PROBE_BYTES_PER_SECOND: f64 = 4e6;
 /// No owner has the file epoch 0, so each one's garbage collection deletes this file.
 const PROBE_FILE_NAME: &str = "0-0-probe";
 
+const UNUSED_ETAG: &str = "\"ffffffffffffffffffffffffffffffff\"";
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum StoreClient {
     Control,
@@ -53,6 +56,17 @@ pub(crate) struct StoreProbeRequest {
     copy_count: usize,
 }
 
+/// Sends a conditional PUT to `path` that changes nothing, because its `If-Match` is false.
+///
+/// Some stores ignore that condition for an absent object. It is therefore read first, and the body is its content.
+async fn send_refused_put(store: &Store, path: &str, size_bytes: usize) {
+    if let Some(mut stored) = store.get_object(path, size_bytes).await {
+        stored.version.e_tag = Some(UNUSED_ETAG.into());
+        let version = Some(&stored.version);
+        store.put_object_if(path, stored.value, version).await;
+    }
+}
+
 impl StoreProbeRequest {
     async fn send_copies(self, store: Store) {
         let RequestDescriptor {
@@ -64,6 +78,9 @@ impl StoreProbeRequest {
         let send_copy = |copy_index| async move {
             match operation {
                 StoreOperation::Get => drop(store.get_object(path, *size_bytes).await),
+                StoreOperation::Put if path.split('/').nth(3) == Some(MANIFEST_NAME) => {
+                    send_refused_put(store, path, *size_bytes).await
+                }
                 StoreOperation::Put => {
                     let shard_directory = Vec::from_iter(path.split('/').take(3)).join("/");
                     let path = format!("{shard_directory}/files/{PROBE_FILE_NAME}/{copy_index}");

@@ -139,6 +139,8 @@ pub(crate) enum RequestKind {
     LogPositions,
     /// From cluster version 3.
     DiskProbe,
+    /// From cluster version 3.
+    TakeoverProbe,
 }
 
 impl RequestKind {

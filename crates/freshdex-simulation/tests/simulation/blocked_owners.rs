@@ -248,8 +248,43 @@ fn equally_slow_disks_replace_no_owner() {
         sleep(FAULT_DURATION).await;
         drop(clients);
         set_delays(Duration::ZERO);
+        ensure!(
+            fixture.sum_counters("stragglers").await == 0,
+            "a node was found unhealthy"
+        );
         let shard = fixture.fetch_shard_status().await?;
         ensure!(shard.epoch == epoch, "{shard:?}");
         Ok(())
     });
+}
+
+#[test]
+fn standby_with_the_only_slow_disk_is_unhealthy() {
+    let config = NodeConfig {
+        freeze_bytes: 8 << 10,
+        ..create_node_config()
+    };
+    run_directed_with_config(4, create_topology(3, 1), &config, async |fixture| {
+        let machine = fixture.fetch_shard_status().await?.standbys[0].parse()?;
+        let standby = (fixture.workload.cluster.find_node(machine)).context("no standby runs")?;
+        standby.process.set_flush_delay(3 * SECOND);
+        let _clients = fixture.workload.start_clients(2, 100);
+        sleep(FAULT_DURATION).await;
+        standby.process.set_flush_delay(Duration::ZERO);
+        ensure!(fixture.sum_counters("stragglers").await > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn owner_that_alone_cannot_write_its_manifest_is_replaced() {
+    assert!(is_writable_with_fault(4, |fixture| {
+        let machine = fixture.owner.process.machine;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, move |request| {
+            let is_commit =
+                request.method == Method::Put && request.object_kind == ObjectKind::Manifest;
+            (request.machine == machine && is_commit).then_some(StoreFault::Fail)
+        });
+    }));
 }

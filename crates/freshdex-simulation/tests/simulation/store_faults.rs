@@ -156,12 +156,28 @@ fn equally_slow_manifest_uploads_replace_no_owner() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shared stall of manifest uploads moves a shard")]
-fn known_issue_shared_stall_of_manifest_uploads_replaces_an_owner() {
-    assert!(
-        !is_moved_by_slow_uploads(ObjectKind::Manifest, 40 * SECOND, FAULT_DURATION),
-        "known issue: a shared stall of manifest uploads moves a shard"
-    );
+fn shared_stall_of_manifest_uploads_replaces_no_owner() {
+    assert!(!is_moved_by_slow_uploads(
+        ObjectKind::Manifest,
+        40 * SECOND,
+        FAULT_DURATION
+    ));
+}
+
+#[test]
+fn upload_probes_are_deleted_from_an_idle_shard() {
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let store = &fixture.workload.cluster.store;
+        sleep(FAULT_DURATION).await;
+        let mut paths = store.list_objects().into_keys();
+        let manifest_path = paths.find(|path| path.ends_with("/manifest"));
+        let path = (manifest_path.context("no manifest")?).replace("manifest", "files/0-0-probe/0");
+        store.replace_object(&path, vec![0; 100].into());
+        ensure!(store.list_objects().contains_key(&path));
+        sleep(FAULT_DURATION).await;
+        ensure!(!store.list_objects().contains_key(&path), "{path} remains");
+        Ok(())
+    });
 }
 
 #[test]
@@ -249,13 +265,7 @@ fn draining_node_keeps_its_shard_until_another_node_can_take_it_over() {
             });
             fixture.spawn_drain(fixture.owner.process.machine);
             sleep(6 * SECOND).await;
-            // The only other node is tried again, which pauses writes each time.
-            let limit = if node_count == 2 {
-                3 * SECOND
-            } else {
-                SECOND / 2
-            };
-            fixture.check_write_latency(limit).await?;
+            fixture.check_write_latency(SECOND / 2).await?;
             let drain_timeout = if node_count == 2 {
                 FAULT_DURATION
             } else {

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Ancestor;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// Grows with every write, so that no two versions have the same content or ETag.
@@ -82,6 +84,10 @@ impl Manifest {
     }
 }
 
+pub(crate) fn get_manifest_path(key: ShardKey) -> String {
+    format!("{}/{MANIFEST_NAME}", key.to_directory())
+}
+
 /// The stored manifest of one shard.
 #[derive(Clone)]
 pub(crate) struct ManifestObject {
@@ -103,7 +109,7 @@ impl ManifestObject {
     }
 
     fn get_path(&self) -> String {
-        format!("{}/manifest", self.key.to_directory())
+        get_manifest_path(self.key)
     }
 
     fn create_error(&self, predicate: &str) -> Error {
