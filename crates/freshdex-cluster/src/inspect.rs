@@ -148,13 +148,13 @@ impl IndexInspector {
                 requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
                 check_repair_marker(&content)?;
                 let objects = self.store.list_objects(&directory).await;
-                let paths = list_unreplayed_segments(
+                let segments = list_unreplayed_segments(
                     &self.store,
                     &directory,
                     &objects,
                     &manifest.epoch_ends,
                 );
-                report_unreplayed_segments(&paths.await?)?;
+                report_unreplayed_segments(&segments.await?.restored_paths)?;
                 return format_log(&content);
             }
             end_epoch += 1;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -110,10 +110,13 @@ struct Bucket {
     objects: BTreeMap<String, Bytes>,
     /// Every WAL segment that was ever stored, with the time.
     stored_segments: Vec<(Instant, Bytes)>,
+    /// An object without an entry has the store's start time.
+    modification_times: BTreeMap<String, Instant>,
 }
 
 pub struct SimulatedStore {
     random: Random,
+    start_time: Instant,
     bucket: Mutex<Bucket>,
     loss_lock: tokio::sync::Mutex<()>,
     /// Each rule with its end time.
@@ -124,6 +127,7 @@ impl SimulatedStore {
     pub(crate) fn new(random: Random) -> Arc<Self> {
         Arc::new(Self {
             random,
+            start_time: Instant::now(),
             bucket: Mutex::default(),
             loss_lock: Default::default(),
             rules: Mutex::default(),
@@ -201,7 +205,7 @@ impl SimulatedStore {
 
     /// Overwrites an object, as a defect of the store would.
     pub fn replace_object(&self, path: &str, content: Bytes) {
-        self.bucket.lock().objects.insert(path.to_owned(), content);
+        self.bucket.lock().insert_object(path.to_owned(), content);
     }
 
     /// Replaces the whole content, as an operator who copies, restores or empties the prefix does.
@@ -224,6 +228,11 @@ impl SimulatedStore {
 }
 
 impl Bucket {
+    fn insert_object(&mut self, path: String, content: Bytes) {
+        self.modification_times.insert(path.clone(), Instant::now());
+        self.objects.insert(path, content);
+    }
+
     fn put_object(&mut self, path: String, content: Bytes, mode: PutMode) -> Result<PutResult> {
         let current_e_tag = self.objects.get(&path).map(compute_e_tag);
         match mode {
@@ -242,7 +251,7 @@ impl Bucket {
                     self.stored_segments.push((Instant::now(), content.clone()));
                 }
                 let e_tag = Some(compute_e_tag(&content));
-                self.objects.insert(path, content);
+                self.insert_object(path, content);
                 Ok(PutResult {
                     e_tag,
                     version: None,
@@ -418,18 +427,29 @@ impl ObjectStore for Client {
             bucket
                 .objects
                 .get(&path)
-                .cloned()
+                .map(|content| {
+                    (
+                        content.clone(),
+                        bucket.modification_times.get(&path).copied(),
+                    )
+                })
                 .ok_or_else(|| Error::NotFound {
                     path,
                     source: "404".into(),
                 })
         };
-        let content = self
+        let (content, modification_time) = self
             .clone()
             .send_request(Method::Get, (location.as_ref().to_owned(), 0), find_object)
             .await?;
+        let start_time = self.store.start_time;
         Ok(GetResult {
-            meta: describe_object(location.clone(), &content, Some(compute_e_tag(&content))),
+            meta: ObjectMeta {
+                last_modified: (UNIX_EPOCH
+                    + (modification_time.unwrap_or(start_time) - start_time))
+                    .into(),
+                ..describe_object(location.clone(), &content, Some(compute_e_tag(&content)))
+            },
             range: 0..content.len() as u64,
             payload: GetResultPayload::Stream(stream::iter([Ok(content)]).boxed()),
             attributes: Default::default(),

@@ -5,6 +5,7 @@
 //! Segments that return after the seal cannot be replayed, because later writes have their sequence numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use freshdex_core::{Error, Result};
 
@@ -16,6 +17,9 @@ use crate::store::Store;
 const MARKER_SUFFIX: &str = "/repair-pending";
 const MARKER_CONTENT: &str =
     "This log has lost segments. Delete this object once all of them are back.\n";
+
+/// A PUT that races with the seals of its epoch has a modification time of at most this much after theirs.
+const MAX_SEAL_RACE_DURATION: Duration = Duration::from_secs(5);
 
 /// The sequence of the seal at which a replay has ended each epoch.
 pub type EpochEnds = BTreeMap<Epoch, u64>;
@@ -105,7 +109,16 @@ async fn read_durable_end(
     Ok(segment.ok().map(|segment| segment.durable_end))
 }
 
-/// Returns the paths of the segments among `objects` that follow the end of an epoch which was sealed too early.
+/// The segments after the end of an epoch that must not be deleted.
+#[derive(Default)]
+pub struct UnreplayedSegments {
+    /// Their epoch was sealed too early, so their writes can have been acknowledged.
+    pub restored_paths: BTreeSet<String>,
+    /// The store has finished an aborted PUT over the seal, as MinIO can. That segment now fences its writer.
+    pub aborted_paths: BTreeSet<String>,
+}
+
+/// Returns the segments among `objects` that follow the end of an epoch which was sealed too early or has lost its seal.
 ///
 /// Other segments can follow a seal too: those that were in flight when their writer was fenced.
 pub async fn list_unreplayed_segments(
@@ -113,11 +126,13 @@ pub async fn list_unreplayed_segments(
     directory: &str,
     objects: &[(String, u64)],
     recorded_ends: &EpochEnds,
-) -> Result<BTreeSet<String>> {
+) -> Result<UnreplayedSegments> {
     let mut ends = recorded_ends.clone();
     let mut late_positions = BTreeMap::<Epoch, Vec<_>>::new();
+    let mut last_seals = BTreeMap::new();
     for (position, size_bytes) in parse_segments(objects, LogPosition::START) {
         if is_seal_size(size_bytes) {
+            last_seals.insert(position.epoch, position);
             ends.entry(position.epoch).or_insert(position.sequence);
         } else if ends
             .get(&position.epoch)
@@ -129,19 +144,42 @@ pub async fn list_unreplayed_segments(
                 .push(position);
         }
     }
-    let mut paths = BTreeSet::new();
+    let mut segments = UnreplayedSegments::default();
     for (epoch, positions) in late_positions {
         let end = ends[&epoch];
-        let has_replaced_seal = positions[0].sequence == end;
-        let last = positions[positions.len() - 1];
-        if has_replaced_seal || read_durable_end(store, directory, last).await? > Some(end) {
-            paths.extend(positions.iter().map(|position| position.to_path(directory)));
-        }
+        let (first, last) = (positions[0], positions[positions.len() - 1]);
+        let other_seal = last_seals.get(&epoch).filter(|seal| **seal > first);
+        let paths = if read_durable_end(store, directory, last).await? > Some(end) {
+            &mut segments.restored_paths
+        } else if first.sequence > end {
+            continue;
+        } else if let Some(&seal) = other_seal
+            && is_written_after_seal(store, directory, first, seal).await
+        {
+            &mut segments.restored_paths
+        } else {
+            &mut segments.aborted_paths
+        };
+        paths.extend(positions.iter().map(|position| position.to_path(directory)));
     }
-    Ok(paths)
+    Ok(segments)
 }
 
-/// Fails unless `paths`, a result of [`list_unreplayed_segments`], is empty.
+/// Returns whether `segment` is too much newer than `seal` to have raced with it.
+async fn is_written_after_seal(
+    store: &Store,
+    directory: &str,
+    segment: LogPosition,
+    seal: LogPosition,
+) -> bool {
+    let segment_time = store
+        .get_modification_time(&segment.to_path(directory))
+        .await;
+    let seal_time = store.get_modification_time(&seal.to_path(directory)).await;
+    segment_time > seal_time.map(|time| time + MAX_SEAL_RACE_DURATION)
+}
+
+/// Fails unless `paths`, which are [`UnreplayedSegments::restored_paths`], is empty.
 pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
     let Some((first_path, last_path)) = paths.first().zip(paths.last()) else {
         return Ok(());

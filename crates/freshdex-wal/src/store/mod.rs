@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::future::{Future, ready};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use freshdex_core::Result;
@@ -27,8 +27,8 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    Error as StoreError, Extensions, GetOptions, ObjectMeta, ObjectStore, PutMode, PutOptions,
-    UpdateVersion,
+    Error as StoreError, Extensions, GetOptions, GetResult, ObjectMeta, ObjectStore, PutMode,
+    PutOptions, UpdateVersion,
 };
 use parking_lot::Mutex;
 
@@ -252,16 +252,22 @@ impl Store {
         Some(object)
     }
 
-    async fn send_get(&self, path: &str) -> object_store::Result<Option<Versioned<Bytes>>> {
+    async fn start_get(&self, path: &str) -> object_store::Result<Option<GetResult>> {
         self.counters.get_requests.fetch_add(1, Relaxed);
         let endpoint = &self.endpoints[self.route_path(path)];
         let options = GetOptions {
             extensions: self.create_extensions(),
             ..GetOptions::default()
         };
-        let response = match endpoint.get_opts(&Path::from(path), options).await {
-            Err(StoreError::NotFound { .. }) => return Ok(None),
-            response => response?,
+        match endpoint.get_opts(&Path::from(path), options).await {
+            Err(StoreError::NotFound { .. }) => Ok(None),
+            response => response.map(Some),
+        }
+    }
+
+    async fn send_get(&self, path: &str) -> object_store::Result<Option<Versioned<Bytes>>> {
+        let Some(response) = self.start_get(path).await? else {
+            return Ok(None);
         };
         let version = UpdateVersion {
             e_tag: response.meta.e_tag.clone(),
@@ -270,6 +276,13 @@ impl Store {
         let value = response.bytes().await?;
         self.counters.get_bytes.record_object(path, value.len());
         Ok(Some(Versioned { value, version }))
+    }
+
+    /// Returns when an object was written, by the store's clock.
+    pub(crate) async fn get_modification_time(&self, path: &str) -> Option<SystemTime> {
+        let attempt = || self.start_get(path).err_into();
+        let read = self.run_read(StoreOperation::Get, path, self.get_schedule(0), attempt);
+        Some(read.await?.meta.last_modified.into())
     }
 
     /// Writes an object whose path is never written with other content.

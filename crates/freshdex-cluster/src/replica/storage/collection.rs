@@ -70,6 +70,7 @@ pub(super) async fn collect_garbage_forever(
     let mut collected_progress = None;
     let mut idle_collection_time = Time::ZERO;
     let mut reserved_time = None;
+    let logged_paths = Mutex::default();
     loop {
         let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
         while runtime.get_time() < collection_time {
@@ -93,7 +94,9 @@ pub(super) async fn collect_garbage_forever(
         idle_collection_time = now + IDLE_COLLECTION_INTERVAL;
         reserved_time = None;
         match events
-            .retry_operation(|| collect_garbage(&events.host, storage, jobs, epoch_ends))
+            .retry_operation(|| {
+                collect_garbage(&events.host, storage, jobs, epoch_ends, &logged_paths)
+            })
             .await
         {
             CollectionOutcome::Complete => {}
@@ -135,6 +138,7 @@ async fn collect_garbage(
     storage: &ReplicaStorage,
     jobs: &Mutex<JobNumbers>,
     epoch_ends: &EpochEnds,
+    logged_paths: &Mutex<BTreeSet<String>>,
 ) -> Result<CollectionOutcome> {
     let store = &host.transfer_store;
     let files = &storage.files;
@@ -156,8 +160,17 @@ async fn collect_garbage(
     let mut chunks = files.list_stored_chunks(storage.key).await;
     let wal_directory = storage.key.to_wal_directory();
     let log_objects = store.list_objects(&wal_directory).await;
-    let unreplayed_paths =
+    let unreplayed =
         list_unreplayed_segments(store, &wal_directory, &log_objects, epoch_ends).await?;
+    for path in &unreplayed.aborted_paths {
+        if logged_paths.lock().insert(path.clone()) {
+            tracing::warn!(
+                path,
+                "WAL segment is kept and not replayed: a PUT has raced with the seal of its epoch and overwritten it"
+            );
+        }
+    }
+    let unreplayed_paths = &unreplayed.restored_paths | &unreplayed.aborted_paths;
     let is_in_replayed_range =
         |path: &String| LogPosition::parse_path(path) >= Some(manifest.replay_point);
     if unreplayed_paths.iter().any(is_in_replayed_range) {
@@ -189,7 +202,7 @@ async fn collect_garbage(
     restore_seals(store, &wal_directory, &log_objects, epoch_ends).await;
     let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
     // A file that cannot be repaired must not keep the others from it.
-    let mut result = report_unreplayed_segments(&unreplayed_paths);
+    let mut result = report_unreplayed_segments(&unreplayed.restored_paths);
     for file in stored
         .table
         .list_files()

@@ -43,6 +43,14 @@ impl Fixture {
         Ok(self.remove_new_segments(&remaining_objects))
     }
 
+    /// Returns the one segment of shard 0 at whose position a takeover has just created a seal.
+    async fn seal_without_last_segment(&self) -> Result<Objects> {
+        let segments = self.lose_writes(10).await?;
+        self.start_nodes();
+        self.workload.cluster.wait_until_green().await?;
+        Ok(segments.into_iter().take(1).collect())
+    }
+
     /// Removes and returns the segments of all shards that `remaining_objects` lacks.
     fn remove_new_segments(&self, remaining_objects: &Objects) -> Objects {
         let mut segments = self.workload.cluster.store.list_objects();
@@ -87,6 +95,44 @@ fn takeover_ignores_segments_that_replaced_a_seal() {
             Ok(())
         });
     }
+}
+
+/// MinIO can finish a PUT after its connection has closed and a conflicting PUT has succeeded.
+#[test]
+fn aborted_put_that_overwrites_a_seal_needs_no_repair() {
+    for shard_count in [1, 3] {
+        run_with_shards(4, shard_count, async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let late_segments = fixture.seal_without_last_segment().await?;
+            fixture.put_objects(late_segments.clone());
+            if fixture.seed % 2 == 1 {
+                fixture.stop_nodes().await;
+                fixture.start_nodes();
+            }
+            sleep(40 * SECOND).await;
+            cluster.wait_until_green().await?;
+            fixture.write_and_merge().await?;
+            // Without an object at the seal's position, the former owner could append there.
+            let objects = cluster.store.list_objects();
+            for (path, content) in &late_segments {
+                ensure!(objects.get(path) == Some(content), "{path} was deleted");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn single_segment_that_is_put_back_after_the_seal_is_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture.put_objects(late_segments.clone());
+        sleep(40 * SECOND).await;
+        fixture.check_red_reason("was put back after").await?;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
 }
 
 #[test]
