@@ -1,4 +1,4 @@
-# A template's first `copy_to` was refused for some targets (open for `{name}`)
+# A template's first `copy_to` was refused for some targets (open for the reserved key)
 
 The scripts tester found it. A document got 400 although its top-level target was mapped with the template, if the `copy_to` was within `properties`,
 if the target was unindexed and had a `keyword` multi-field, or if it was named with `{name}`.
@@ -11,7 +11,7 @@ if the target was unindexed and had a `keyword` multi-field, or if it was named 
 
 **Cost.** Those targets are no longer stored only in their columns; not measured.
 
-**Open.** No fix was tried for these two, which `tests/known_issues/test_copy_targets.py` shows:
+**Unsupported.** A target with `{name}` is not reserved, and gets the 400 that `dd3df4c` gives and documents (`unsupported_new_field_is_refused_by_name`).
+Matching it as a pattern would reserve every top-level field for a plain `{name}`.
 
-- A target with `{name}` is not reserved. Matching it as a pattern would reserve every top-level field for a plain `{name}`.
-- A `strict` mapping accepts the key of the reserved member, U+FDD1 `copy_to`, because that counts as mapped.
+**Open.** A `strict` mapping accepts the key of the reserved member, U+FDD1 `copy_to`, because that counts as mapped.

@@ -1,4 +1,4 @@
-# Some searches ignored a field that a template had disabled (open)
+# Some searches ignored a field that a template had disabled (open for two kinds of search)
 
 **Found by** a comparison of the docs' promises. `exists` on the parent of a `geo_point` matched nothing, so its `must_not` matched every row.
 A sort with `unmapped_type` did not sort. Other queries and aggregations got a 400 that called the field unmapped.
@@ -12,15 +12,25 @@ still deleted a row that had only `client.ip`. Patterns of `multi_match`, `docva
 **Fix.** The disabled object gets the property `_stored_only`, with the names of the original's descendants. Every release ignores the properties
 of a disabled object, so no format changes. A name or pattern that covers a marked path is a 400.
 
-**Tests.** `search_of_a_stored_only_field_names_the_unsupported_types` and `search_ignores_an_object_that_the_user_has_disabled`.
+**Older indexes.** The scrolls tester showed that `_delete_by_query` with `must_not: exists: geoip` still deleted a row with `geoip.ip` in an index or export
+from `dd3df4c`, which has no marker, and that the test no longer covered such a mapping. A request that disables an object now leaves a trace in the schema
+(`dynamic`, which has no effect in a disabled object). A change by query that covers a disabled object with neither that trace nor a marker is a 400.
+A search is a 400 if the current templates make that path stored-only.
 
-**Open for older indexes.** An older index does not record why an object is disabled, and its template may have changed since, so its user must add the marker.
-The scrolls tester showed that `_delete_by_query` with `must_not: exists: geoip` deletes a row with `geoip.ip` there, as on `dd3df4c`. The same holds
-for an index that an old node creates during an upgrade, or that is restored from an old export. The first attempt refused that query, but
-restoring it would again refuse searches of a user's own disabled objects. `test_index_without_markers_keeps_rows_with_stored_only_values` shows it.
+**`copy_to`.** Its target lacked the values of a stored-only field. Refusing such a template was tried and undone: `dd3df4c` accepts it, so a
+shipper that installs its template at each start would have failed after the upgrade. A source whose target is mapped now becomes an unindexed `keyword` with
+that `copy_to`, which every release applies alike. Where no copy is made (an unmapped target, a dynamic template below a `nested` field, an older index),
+a change by query that searches the target is a 400. So is one with `*` in `multi_match`.
 
-**Open for `copy_to`.** Its target lacks the values of a stored-only field. Refusing such a new template was tried and undone: `dd3df4c` accepts it, so a
-shipper that installs its template at each start would have failed after the upgrade (`template_may_have_copy_to_in_a_stored_only_field`).
-A fix must parse the values inside a disabled object, which was not tried. `test_stored_only_field_is_copied_to_its_target` shows it.
+**Tests.** `search_of_a_stored_only_field_names_the_unsupported_types`, `search_of_a_stored_only_field_fails_in_an_index_without_markers`,
+`search_ignores_an_object_that_the_user_has_disabled`, and `stored_only_fields.rs` of the process tests.
 
-**Cost.** A search with a field pattern parses the mapping of an index with markers.
+**Open for older indexes without their template.** The mapping of such an index equals that of a user's own disabled object, and has lost its `copy_to`, so no rule is right for
+both. Searches through a parent ignore the values, and a change by query cannot know that a field was a target.
+
+**Open for searches of a target without the copy.** The target is often the main text field of its index and has its other sources' values, so a 400 would
+break searches that work on `dd3df4c`. A schema cannot hold a copy to an unmapped field. `tests/known_issues/test_stored_only_fields.py` shows both.
+
+**Cost.** A search with a field pattern parses the mapping of an index with markers or unmarked objects, and fetches the templates if it may cover one of the latter; not measured.
+A change by query that covers a user's own `{"type": "object", "enabled": false}` in an older or restored index, or from a dynamic template, is a 400 until `PUT _mapping` repeats it.
+A copied value must fit its target: an object or array form of a `geo_point` with `copy_to` is a 400 in OpenSearch 3.5, and the object form now is here.

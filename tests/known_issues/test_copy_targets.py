@@ -24,9 +24,5 @@ class CopyTargetTest(unittest.TestCase):
         return connection.send_request(Request("PUT", "/shop/_doc/1", source)).status
 
     @expect_failure
-    def test_template_copies_to_a_target_with_a_placeholder(self) -> None:
-        check_promise(self.index_document("true", "{name}_all", {"color": "red"}), 201)
-
-    @expect_failure
     def test_strict_mapping_refuses_the_reserved_member(self) -> None:
         check_promise(self.index_document("strict", "color_all", {"\ufdd1copy_to": "red"}), 400)

@@ -180,7 +180,8 @@ pub enum Dynamic {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObjectMapping {
-    /// `None` is that of the parent, or [`Dynamic::True`] for the root.
+    /// `None` is that of the parent, or [`Dynamic::True`] for the root. In a disabled object, a value shows that it is no
+    /// [stored-only field](crate::catalog::StoredOnlyFields) without a marker.
     pub dynamic: Option<Dynamic>,
     /// A disabled object stores any value, and has no fields.
     pub is_enabled: bool,

@@ -289,41 +289,37 @@ fn new_copy_targets_can_copy_to_each_other() {
     );
 }
 
-/// `mappings` is merged into an index that has the keyword `all`.
-fn assert_document_is_mapped(mappings: Value, document: &str) {
-    let definition =
-        create_definition(json!({"mappings": {"properties": {"all": {"type": "keyword"}}}}));
-    let mut schema = definition
-        .merge_mappings(&mappings.to_string())
-        .unwrap()
-        .schema;
-    let document = JsonValue::parse_text(document).unwrap();
-    let result = schema.apply_change(|schema| schema.add_fields_of(&document, &mut Vec::new()));
-    assert!(result.is_ok(), "known issue: {result:?}");
-}
-
 #[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_new_key_with_a_trailing_dot_is_refused() {
-    assert_document_is_mapped(json!({}), r#"{"Model No.":"A1"}"#);
-}
-
-#[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_dynamic_template_cannot_copy_to_an_older_top_level_keyword() {
-    let rule = json!({"mapping": {"type": "keyword", "copy_to": "all"}});
-    let mappings = json!({"dynamic_templates": [{"strings": rule}]});
-    assert_document_is_mapped(mappings, r#"{"color":"red"}"#);
-}
-
-#[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_dynamic_template_cannot_name_a_copy_target_that_stays_unmapped() {
-    let rule = json!({"mapping": {"type": "keyword", "copy_to": "{name}_all"}});
-    assert_document_is_mapped(
-        json!({"dynamic_templates": [{"strings": rule}]}),
-        r#"{"color":"red"}"#,
-    );
+fn unsupported_new_field_is_refused_by_name() {
+    let keyword = json!({"type": "keyword"});
+    let properties = json!({"all": keyword, "color_all": keyword});
+    let definition = create_definition(json!({"mappings": {"properties": properties}}));
+    for (copy_to, key, expected) in [
+        (json!([]), "Model No.", "[Model No] has an empty part"),
+        (
+            json!("all"),
+            "color",
+            "[all] cannot become a [copy_to] target",
+        ),
+        (
+            json!("{name}_all"),
+            "color",
+            "[color_all] cannot become a [copy_to] target",
+        ),
+        (
+            json!("{name}_all"),
+            "size",
+            "has [copy_to] target [size_all_all]",
+        ),
+    ] {
+        let rule = json!({"match_mapping_type": "string", "mapping": {"type": "keyword", "copy_to": copy_to}});
+        let mappings = json!({"dynamic_templates": [{"strings": rule}]}).to_string();
+        let mut schema = definition.merge_mappings(&mappings).unwrap().schema;
+        let document = JsonValue::Object(vec![(key.into(), JsonValue::String("a".into()))]);
+        let result = schema.apply_change(|schema| schema.add_fields_of(&document, &mut Vec::new()));
+        let message = result.unwrap_err().message;
+        assert!(message.contains(expected), "{message}");
+    }
 }
 
 #[test]

@@ -82,3 +82,42 @@ fn marker_is_exempt_from_the_limits_of_a_path() {
         definition.merge_mappings(&update.to_string()).unwrap();
     }
 }
+
+#[test]
+fn copy_to_of_a_stored_only_field_does_not_make_its_template_invalid() {
+    for target in [
+        json!("unmapped"),
+        json!("field"),
+        json!("vector"),
+        json!("all.raw"),
+        json!({}),
+    ] {
+        let properties = json!({
+            "all": {"type": "text", "fields": {"raw": {"type": "keyword"}}},
+            "vector": {"type": "knn_vector", "dimension": 2},
+            "field": {"type": "ip", "copy_to": [target, "all"]},
+        });
+        let definition = create_from_template(properties, json!({}));
+        assert!(definition.schema.find_field("field").is_some(), "{target}");
+    }
+}
+
+#[test]
+fn refusal_of_a_template_names_its_unsupported_type() {
+    let multi_field = json!({"type": "keyword", "fields": {"address": {"type": "ip"}}});
+    for (mapping, expected) in [
+        (
+            json!({"type": "date_nanos"}),
+            "[type: date_nanos] is not supported in [field]",
+        ),
+        (
+            multi_field,
+            "[type: ip] is not supported in [field.address]",
+        ),
+    ] {
+        let body = json!({"index_patterns": "*", "mappings": {"properties": {"field": mapping}}});
+        let result =
+            IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body.to_string().as_bytes());
+        assert_eq!(result.unwrap_err().message, expected);
+    }
+}

@@ -1,10 +1,11 @@
 //! Parses the body and the URL parameters of a change by query.
 
-use freshdex_core::Error;
+use freshdex_core::catalog::{StoredOnlyFields, Templates};
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::Index;
+use freshdex_core::{Error, IndexDefinition, Schema};
 
 use super::Progress;
 use crate::error::ApiError;
@@ -33,10 +34,29 @@ pub struct ChangeByQuery {
     pub(super) parameters: Parameters,
 }
 
+/// Parses the search for the rows of a change. Fails if it depends on values that are only stored.
+fn parse_selection(
+    definition: &IndexDefinition,
+    templates: &Templates,
+    body: &[u8],
+) -> freshdex_core::Result<Search> {
+    let parse_body = |schema: &Schema| parse_search(schema, body, &Parameters::default());
+    let mut search = parse_body(&definition.schema)?;
+    let mut patterns = std::mem::take(&mut search.field_patterns);
+    patterns.extend(search.searches_all_fields.then(|| "*".to_owned()));
+    let mut fields = StoredOnlyFields::from_definition(definition)?;
+    fields.add_template_fields(templates, &definition.name)?;
+    fields.check_change(&definition.schema, &patterns, |schema| {
+        parse_body(schema).map(drop)
+    })?;
+    Ok(search)
+}
+
 impl ChangeByQuery {
     /// Returns the change, and the search for its rows.
     pub fn parse_request(
         index: Index,
+        templates: &Templates,
         is_delete: bool,
         body: &[u8],
         parameters: Parameters,
@@ -76,9 +96,9 @@ impl ChangeByQuery {
         }
         let search_body = JsonValue::Object(search_members).to_string();
         let schema = &change.index.definition.schema;
-        let mut search = parse_search(schema, search_body.as_bytes(), &Parameters::default())
-            .and_then(|search| search.check_field_patterns(&change.index.definition))
-            .map_err(|error| ApiError::with_type("parsing_exception", error))?;
+        let mut search =
+            parse_selection(&change.index.definition, templates, search_body.as_bytes())
+                .map_err(|error| ApiError::with_type("parsing_exception", error))?;
         // The parsed sort is also empty for `_score`.
         let sort = body
             .find_member("sort")

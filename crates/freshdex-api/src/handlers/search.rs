@@ -280,7 +280,20 @@ async fn parse_body(
     let parse = move || {
         parse(&definition, &body).map_err(|error| ApiError::with_type("parsing_exception", error))
     };
-    api.body_reader.run_sized_work(size_bytes, parse).await
+    let mut search = api.body_reader.run_sized_work(size_bytes, parse).await?;
+    let Some(mut fields) = search.unresolved_fields.take() else {
+        return Ok(search);
+    };
+    let templates = api.service.get_templates().await?;
+    let index_name = index.definition.name.clone();
+    let patterns = std::mem::take(&mut search.field_patterns);
+    let check_patterns = move || {
+        (fields.add_template_fields(&templates, &index_name))
+            .and_then(|()| fields.check_search(&patterns))
+            .map_err(|error| ApiError::with_type("parsing_exception", error))
+    };
+    Box::pin(api.body_reader.run_sized_work(usize::MAX, check_patterns)).await?;
+    Ok(search)
 }
 
 async fn search_with_timeout(

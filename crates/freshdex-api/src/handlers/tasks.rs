@@ -1,5 +1,6 @@
 //! `_update_by_query`, `_delete_by_query` and `_tasks`.
 
+use freshdex_core::catalog::StoredOnlyFields;
 use freshdex_core::mapping::parse_duration;
 use http::StatusCode;
 use serde_json::json;
@@ -51,11 +52,14 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     };
     let body = request.body.clone();
     let parameters = request.parameters.clone();
-    let parse = move || ChangeByQuery::parse_request(index, is_delete, &body, parameters);
-    let (change, search) = api
-        .body_reader
-        .run_sized_work(request.body.len(), parse)
-        .await?;
+    let (templates, cost_bytes) = match StoredOnlyFields::may_lack_markers(&index.definition.schema)
+    {
+        true => (api.service.get_templates().await?, usize::MAX),
+        false => (Default::default(), body.len()),
+    };
+    let parse =
+        move || ChangeByQuery::parse_request(index, &templates, is_delete, &body, parameters);
+    let (change, search) = api.body_reader.run_sized_work(cost_bytes, parse).await?;
     let start_revision = wait_for_membership(&*api.service).await?;
     let open_scroll = async {
         let pinned = api.service.clone().pin_index(&change.index).await?;

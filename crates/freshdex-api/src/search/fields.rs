@@ -128,6 +128,14 @@ impl FieldOptions {
         self.has_stored_pattern("_none_")
     }
 
+    /// Iterates over the `docvalue_fields` that would silently skip a stored-only field.
+    pub(super) fn list_field_patterns(&self, schema: &Schema) -> impl Iterator<Item = String> {
+        (self.doc_value_patterns.iter())
+            .map(|(pattern, _)| pattern)
+            .filter(|&pattern| pattern != "*" && schema.find_field(pattern).is_none())
+            .cloned()
+    }
+
     /// Returns the selected fields, if there are any, and makes `filter` fetch their members too.
     pub fn select_fields(
         &self,
@@ -143,11 +151,6 @@ impl FieldOptions {
                 "[stored_fields] cannot be [_none_] if [_source] is requested",
             ));
         }
-        let patterns: Vec<_> = (self.doc_value_patterns.iter())
-            .map(|(pattern, _)| pattern.as_str())
-            .filter(|&pattern| pattern != "*" && definition.schema.find_field(pattern).is_none())
-            .collect();
-        definition.check_field_patterns(&patterns)?;
         let mut fields = self.match_fields(definition)?;
         for field_id in self.highlighter.iter().flat_map(Highlighter::list_fields) {
             fields.entry(field_id).or_default();

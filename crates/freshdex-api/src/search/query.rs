@@ -24,6 +24,8 @@ pub(super) struct QueryParser<'a> {
     pub multi_match_bytes: usize,
     /// The names and patterns that would silently skip a stored-only field.
     pub field_patterns: Vec<String>,
+    /// Whether a `multi_match` has the pattern `*`, which `field_patterns` omits.
+    pub searches_all_fields: bool,
 }
 
 /// The keys of a query's object. Each must be taken, or [`Self::finish_query`] refuses it.
@@ -318,6 +320,7 @@ impl<'a> QueryParser<'a> {
             expansion_count: 0,
             multi_match_bytes: 0,
             field_patterns: Vec::new(),
+            searches_all_fields: false,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshdex_core::catalog::StoredOnlyFields;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::{MAX_RESULT_WINDOW, create_unsupported_error, parse_duration};
 use freshdex_core::query::Query;
@@ -36,7 +37,11 @@ pub struct Search {
     /// `sort: _doc`
     pub is_unordered: bool,
     /// For [`IndexDefinition::check_field_patterns`].
-    field_patterns: Vec<String>,
+    pub(crate) field_patterns: Vec<String>,
+    /// Whether a `multi_match` has the pattern `*`.
+    pub(crate) searches_all_fields: bool,
+    /// The index's stored-only fields, if only the templates can tell whether `field_patterns` covers one.
+    pub(crate) unresolved_fields: Option<Box<StoredOnlyFields>>,
     field_options: FieldOptions,
 }
 
@@ -86,6 +91,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
     }
     search.class = queries.class;
     search.field_patterns = queries.field_patterns;
+    search.searches_all_fields = queries.searches_all_fields;
     if let Some(options) = body
         .find_member("highlight")
         .filter(|value| **value != JsonValue::Null)
@@ -224,6 +230,8 @@ impl Search {
             has_point_in_time: false,
             is_unordered: false,
             field_patterns: Vec::new(),
+            searches_all_fields: false,
+            unresolved_fields: None,
             field_options: FieldOptions::default(),
         }
     }
@@ -252,8 +260,11 @@ impl Search {
     }
 
     /// Fails if the search would silently skip the values of a template's stored-only field.
-    pub fn check_field_patterns(self, definition: &IndexDefinition) -> Result<Self> {
-        definition.check_field_patterns(&self.field_patterns)?;
+    pub fn check_field_patterns(mut self, definition: &IndexDefinition) -> Result<Self> {
+        (self.field_patterns).extend(self.field_options.list_field_patterns(&definition.schema));
+        let fields = definition.check_field_patterns(&self.field_patterns)?;
+        self.unresolved_fields =
+            (fields.depends_on_templates(&self.field_patterns)).then(|| Box::new(fields));
         Ok(self)
     }
 

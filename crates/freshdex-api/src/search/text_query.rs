@@ -179,6 +179,7 @@ impl QueryParser<'_> {
                 None => factors_by_name.push((name, factor)),
             };
             if pattern.contains('*') {
+                self.searches_all_fields |= pattern == "*";
                 self.field_patterns
                     .extend((pattern != "*").then(|| pattern.to_owned()));
                 let fields = self

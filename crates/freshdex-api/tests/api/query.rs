@@ -442,6 +442,19 @@ const LENIENT_SEARCHES: [&str; 7] = [
 
 #[tokio::test]
 async fn search_of_a_stored_only_field_names_the_unsupported_types() {
+    assert_stored_only_searches_fail("PUT /logs", "").await;
+}
+
+#[tokio::test]
+async fn search_of_a_stored_only_field_fails_in_an_index_without_markers() {
+    // An earlier release derives this mapping from the template.
+    let body = r#"{"mappings":{"properties":{"client.name":{"type":"keyword"},
+        "client.address":{"type":"object","enabled":false},"offers":{"type":"object","enabled":false}}}}"#;
+    assert_stored_only_searches_fail("PUT /logs?restore=true", body).await;
+}
+
+/// `request_line` and `index_body` create the index `logs`.
+async fn assert_stored_only_searches_fail(request_line: &str, index_body: &'static str) {
     let server = TestServer::start().await;
     let body = br#"{"index_patterns":"logs","mappings":{"properties":{
         "client":{"properties":{"address":{"type":"ip"},"name":{"type":"keyword"}}},
@@ -449,7 +462,10 @@ async fn search_of_a_stored_only_field_names_the_unsupported_types() {
     let template = IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body).unwrap();
     let templates = Templates::default().put_template(template, false).unwrap();
     server.lock_state().templates = templates.into();
-    server.send_request("PUT /logs", "").await.expect_json(200);
+    server
+        .send_request(request_line, index_body)
+        .await
+        .expect_json(200);
     for body in LENIENT_SEARCHES.into_iter().chain([
         r#"{"query":{"term":{"client.address":"a"}}}"#,
         r#"{"aggs":{"clients":{"terms":{"field":"client.address"}}}}"#,

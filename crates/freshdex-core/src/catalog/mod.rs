@@ -4,6 +4,7 @@ mod aliases;
 mod patterns;
 mod replica_limit;
 pub(crate) mod stored_only;
+mod stored_only_search;
 mod templates;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ pub(crate) use self::aliases::parse_aliases;
 pub use self::aliases::{Access, Alias, AliasAction, AliasOperation, AliasTable, resolve_name};
 pub use self::patterns::{is_selected, list_required_patterns};
 pub use self::replica_limit::check_replica_limit;
+pub use self::stored_only_search::StoredOnlyFields;
 pub use self::templates::{IndexTemplate, TemplateKind, Templates};
 use crate::mapping::NewField;
 

@@ -1,13 +1,16 @@
 //! The fields of a template whose types cannot be searched here. The default templates of log shippers have some.
 
-use crate::json::JsonValue;
-use crate::source_filter::matches_wildcard;
-use crate::{Error, IndexDefinition, Result};
+use crate::json::{JsonMembers, JsonValue};
+use crate::mapping::nest_dotted_names;
+use crate::schema::FieldKind;
+use crate::{Result, Schema};
 
-const STORED_ONLY_TYPES: [&str; 4] = ["ip", "geo_point", "half_float", "nested"];
+pub(super) const STORED_ONLY_TYPES: [&str; 4] = ["ip", "geo_point", "half_float", "nested"];
 /// The property that distinguishes such a field from an object that the user has disabled. Every release ignores the
 /// properties of a disabled object.
 pub(crate) const MARKER_NAME: &str = "_stored_only";
+const SOURCE_OBJECT_MAPPING: &str = r#"{"type":"object","dynamic":false}"#;
+const SOURCE_LEAF_MAPPING: &str = r#"{"type":"keyword","index":false,"doc_values":false}"#;
 
 pub(super) fn has_stored_only_type(mapping: &JsonValue<'_>) -> bool {
     (mapping.find_member("type"))
@@ -15,7 +18,8 @@ pub(super) fn has_stored_only_type(mapping: &JsonValue<'_>) -> bool {
         .is_some_and(|name| STORED_ONLY_TYPES.contains(&name))
 }
 
-/// Returns the disabled object that replaces `mapping`. Its marker has the names of the original's descendants.
+/// Returns the disabled object that replaces `mapping`. Its marker has the names of the original's descendants,
+/// their `copy_to`, and `dynamic: true` for an object that would map new fields.
 pub(super) fn create_stored_only_mapping<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
     let marker = (MARKER_NAME.into(), copy_property_names(mapping));
     JsonValue::Object(vec![
@@ -26,15 +30,113 @@ pub(super) fn create_stored_only_mapping<'a>(mapping: &JsonValue<'a>) -> JsonVal
 }
 
 fn copy_property_names<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
-    let children = (mapping.find_member("properties")).or_else(|| mapping.find_member("fields"));
-    let Some(JsonValue::Object(properties)) = children else {
-        return JsonValue::Object(Vec::new());
+    let mut members = JsonMembers::new();
+    if is_disabled(mapping) {
+        return JsonValue::Object(members);
+    }
+    let get_text = |key| {
+        mapping
+            .find_member(key)
+            .and_then(JsonValue::get_scalar_text)
     };
-    let names = (properties.iter()).map(|(name, child)| (name.clone(), copy_property_names(child)));
-    JsonValue::Object(vec![(
-        "properties".into(),
-        JsonValue::Object(names.collect()),
-    )])
+    if !matches!(get_text("type"), None | Some("object" | "nested")) {
+        let targets = mapping.find_member("copy_to");
+        members.extend(targets.map(|targets| ("copy_to".into(), targets.clone())));
+    } else if !matches!(get_text("dynamic"), Some("false" | "strict")) {
+        members.push(("dynamic".into(), JsonValue::Boolean(true)));
+    }
+    let children = (mapping.find_member("properties")).or_else(|| mapping.find_member("fields"));
+    if let Some(JsonValue::Object(children)) = children {
+        let names =
+            (children.iter()).map(|(name, child)| (name.clone(), copy_property_names(child)));
+        members.push(("properties".into(), JsonValue::Object(names.collect())));
+    }
+    JsonValue::Object(members)
+}
+
+pub(super) fn is_disabled(mapping: &JsonValue<'_>) -> bool {
+    mapping.find_member("enabled") == Some(&JsonValue::Boolean(false))
+}
+
+pub(super) fn list_properties<'v, 'a>(
+    mapping: &'v JsonValue<'a>,
+) -> impl Iterator<Item = (&'v str, &'v JsonValue<'a>)> {
+    let properties = match mapping.find_member("properties") {
+        Some(JsonValue::Object(properties)) => &properties[..],
+        _ => &[],
+    };
+    properties.iter().map(|(name, child)| (&**name, child))
+}
+
+/// Finds the marker of a result of [`create_stored_only_mapping`] or of [`map_copy_sources`].
+pub(super) fn find_marker<'v, 'a>(mapping: &'v JsonValue<'a>) -> Option<&'v JsonValue<'a>> {
+    let find_below = |key| mapping.find_member(key)?.find_member(MARKER_NAME);
+    (find_below("properties").filter(|marker| is_disabled(mapping) || is_disabled(marker)))
+        .or_else(|| find_below("meta"))
+}
+
+/// Gives an unindexed leaf to each stored-only value of `mappings` that has a `copy_to` target in `schema`, and returns
+/// whether there is one.
+pub(super) fn map_copy_sources(mappings: &mut JsonValue<'_>, schema: &Schema) -> Result<bool> {
+    if is_disabled(mappings) {
+        let Some(mut marker) = find_marker(mappings).cloned() else {
+            return Ok(false);
+        };
+        nest_dotted_names("", &mut marker)?;
+        let Some(mut source) = create_copy_source(&marker, schema) else {
+            return Ok(false);
+        };
+        let key = source
+            .find_member("properties")
+            .map_or("meta", |_| "properties");
+        marker.get_or_insert_member("enabled", JsonValue::Boolean(false));
+        (source.get_or_insert_member(key, JsonValue::Object(Vec::new())))
+            .get_or_insert_member(MARKER_NAME, marker);
+        *mappings = source;
+        return Ok(true);
+    }
+    let children: Vec<_> = match mappings {
+        JsonValue::Array(elements) => elements.iter_mut().collect(),
+        JsonValue::Object(members) => (members.iter_mut())
+            .filter_map(|(key, child)| (key != "_meta").then_some(child))
+            .collect(),
+        _ => Vec::new(),
+    };
+    (children.into_iter()).try_fold(false, |is_found, child| {
+        Ok(is_found | map_copy_sources(child, schema)?)
+    })
+}
+
+/// Returns the mapping of the leaves within `marker` that copy to a field of `schema`, if there are any.
+fn create_copy_source<'a>(marker: &JsonValue<'a>, schema: &Schema) -> Option<JsonValue<'a>> {
+    let Some(targets) = marker.find_member("copy_to") else {
+        let sources = Vec::from_iter(list_properties(marker).filter_map(|(name, child)| {
+            Some((name.to_owned().into(), create_copy_source(child, schema)?))
+        }));
+        let sources = (!sources.is_empty()).then_some(JsonValue::Object(sources))?;
+        let mut object = JsonValue::parse_text(SOURCE_OBJECT_MAPPING).ok()?;
+        object.get_or_insert_member("properties", sources);
+        return Some(object);
+    };
+    let is_valid_target = |name: &str| {
+        let parent_path = name.rsplit_once('.').map_or("", |(parent, _)| parent);
+        let field = schema.find_field(name).map(|id| schema.get_field(id));
+        schema.objects.contains_key(parent_path)
+            && field.is_some_and(|field| !matches!(field.kind, FieldKind::Vector { .. }))
+    };
+    let mut targets = targets.list_elements().to_vec();
+    targets.retain(|target| target.get_scalar_text().is_some_and(is_valid_target));
+    let targets = (!targets.is_empty()).then_some(JsonValue::Array(targets))?;
+    let mut leaf = JsonValue::parse_text(SOURCE_LEAF_MAPPING).ok()?;
+    // A search of an unmapped multi-field would match nothing instead of failing.
+    let multi_fields = Vec::from_iter(
+        list_properties(marker).map(|(name, _)| (name.to_owned().into(), leaf.clone())),
+    );
+    if !multi_fields.is_empty() {
+        leaf.get_or_insert_member("fields", JsonValue::Object(multi_fields));
+    }
+    leaf.get_or_insert_member("copy_to", targets);
+    Some(leaf)
 }
 
 /// Removes the marker of the object `base` if `overrides` enables it, because its names would become real objects.
@@ -44,62 +146,5 @@ pub(super) fn remove_marker_if_enabled(base: &mut JsonValue<'_>, overrides: &Jso
         && let Some(properties) = base.find_member_mut("properties")
     {
         properties.remove_member(MARKER_NAME);
-    }
-}
-
-/// Appends the path of each stored-only field below `mapping`, whose children's paths start with `prefix`.
-fn collect_paths(
-    mapping: &JsonValue<'_>,
-    prefix: &str,
-    is_stored_only: bool,
-    paths: &mut Vec<String>,
-) {
-    let Some(JsonValue::Object(properties)) = mapping.find_member("properties") else {
-        return;
-    };
-    for (name, child) in properties {
-        let marker = (child.find_member("properties"))
-            .filter(|_| child.find_member("enabled") == Some(&JsonValue::Boolean(false)))
-            .and_then(|properties| properties.find_member(MARKER_NAME));
-        let is_stored_only = is_stored_only || marker.is_some();
-        if is_stored_only {
-            paths.push(format!("{prefix}{name}"));
-        }
-        collect_paths(
-            marker.unwrap_or(child),
-            &format!("{prefix}{name}."),
-            is_stored_only,
-            paths,
-        );
-    }
-}
-
-impl IndexDefinition {
-    /// Fails if one of `patterns` matches a stored-only field, or names a path below one.
-    pub fn check_field_patterns(&self, patterns: &[impl AsRef<str>]) -> Result<()> {
-        if patterns.is_empty() || !self.mappings_json.contains(MARKER_NAME) {
-            return Ok(());
-        }
-        let mut paths = Vec::new();
-        collect_paths(
-            &JsonValue::parse_text(&self.mappings_json)?,
-            "",
-            false,
-            &mut paths,
-        );
-        for path in paths {
-            let covers_path = |pattern: &str| {
-                matches_wildcard(pattern, &path)
-                    || (pattern.strip_prefix(&path)).is_some_and(|suffix| suffix.starts_with('.'))
-            };
-            if patterns.iter().map(AsRef::as_ref).any(covers_path) {
-                return Err(Error::invalid_request(format!(
-                    "searching field [{path:.300}] is not supported: it is only stored, because a template gave it \
-                     the type [{}]; name the searchable fields instead",
-                    STORED_ONLY_TYPES.join("] or [")
-                )));
-            }
-        }
-        Ok(())
     }
 }

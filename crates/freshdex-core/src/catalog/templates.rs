@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::stored_only::{
-    create_stored_only_mapping, has_stored_only_type, remove_marker_if_enabled,
+    create_stored_only_mapping, has_stored_only_type, map_copy_sources, remove_marker_if_enabled,
 };
 use crate::cluster_version::ClusterVersion;
 use crate::json::{JsonValue, decode_text};
@@ -178,6 +178,16 @@ fn adapt_mappings(value: &mut JsonValue<'_>) {
         _ if has_stored_only_type(value) => *value = create_stored_only_mapping(value),
         _ => {}
     }
+    // A multi-field cannot be an object, so it keeps the type that its error names.
+    let is_leaf = value
+        .find_member("type")
+        .and_then(JsonValue::get_scalar_text)
+        .is_some();
+    if is_leaf && let Some(JsonValue::Object(multi_fields)) = value.find_member_mut("fields") {
+        let mappings = multi_fields.iter_mut().map(|(_, mapping)| mapping);
+        return (mappings.filter(|mapping| !has_stored_only_type(mapping)))
+            .for_each(adapt_mappings);
+    }
     match value {
         JsonValue::Array(elements) => elements.iter_mut().for_each(adapt_mappings),
         JsonValue::Object(members) => {
@@ -286,7 +296,17 @@ impl Templates {
             remove_replaced_mappings(&mut bodies);
         }
         let merged = (bodies.into_iter().map(Ok)).reduce(|base, body| merge_bodies(base?, body?));
-        create_definition(index_name, &merged.unwrap_or(Ok(JsonValue::Null))?)
+        let mut merged = merged.unwrap_or(Ok(JsonValue::Null))?;
+        let definition = create_definition(index_name, &merged)?;
+        // The copies must not make a template invalid, as by exceeding the limit of fields.
+        if let Some(mappings) = merged.find_member_mut("mappings")
+            && map_copy_sources(mappings, &definition.schema) == Ok(true)
+            && nest_dotted_names("", mappings).is_ok()
+            && let Ok(definition) = create_definition(index_name, &merged)
+        {
+            return Ok(definition);
+        }
+        Ok(definition)
     }
 }
 

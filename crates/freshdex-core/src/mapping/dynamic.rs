@@ -221,7 +221,7 @@ impl DynamicRules {
     }
 
     /// Returns the `copy_to` targets of all templates.
-    pub(super) fn list_copy_targets(&self) -> BTreeSet<String> {
+    pub(crate) fn list_copy_targets(&self) -> BTreeSet<String> {
         (self.templates.iter())
             .flat_map(|template| parse_copy_targets(&template.mapping_json))
             .collect()

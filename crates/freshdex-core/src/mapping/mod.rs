@@ -14,6 +14,7 @@ pub use self::dynamic::DynamicRules;
 pub use self::field::parse_vector_space;
 pub use self::new_fields::NewField;
 use self::properties::SchemaBuilder;
+pub(crate) use self::properties::check_path_length;
 pub(crate) use self::settings::find_version_3_setting;
 pub use self::settings::flatten_settings;
 pub use self::settings::{SettingsError, SettingsUpdate};
@@ -123,7 +124,7 @@ fn build_definition(
     if !is_existing || definition.mappings_json.len() > MAX_EXISTING_MAPPINGS_BYTES {
         check_mappings_size(&definition.mappings_json)?;
     }
-    SchemaBuilder::new(&mut definition.schema).add_mappings(mappings)?;
+    SchemaBuilder::new(&mut definition.schema).add_mappings(mappings, !is_existing)?;
     definition.schema.limits = limits;
     for (key, value) in sort_settings {
         settings::apply_initial_setting(&mut definition, &key, value)?;

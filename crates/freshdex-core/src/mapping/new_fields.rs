@@ -51,8 +51,9 @@ impl Schema {
     /// Returns whether a change has set `dynamic` for an object, whose rows may then have values that it would map.
     pub fn has_changed_dynamic(&self) -> bool {
         (self.changes.iter().flat_map(|change| &change.objects)).any(|(path, previous)| {
-            previous.and_then(|object| object.dynamic)
-                != self.objects.get(path).and_then(|object| object.dynamic)
+            (self.objects.get(path)).is_some_and(|object| {
+                object.is_enabled && object.dynamic != previous.and_then(|object| object.dynamic)
+            })
         })
     }
 

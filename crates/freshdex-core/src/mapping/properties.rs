@@ -28,6 +28,9 @@ pub(super) struct SchemaBuilder<'a> {
     old_field_count: usize,
     input_count: usize,
     copies: Vec<CopyRule>,
+    /// Whether a user has declared the mapping. That of an export or of a dynamic template may precede the markers of
+    /// stored-only fields.
+    is_declared: bool,
 }
 
 impl Dynamic {
@@ -55,11 +58,13 @@ impl<'a> SchemaBuilder<'a> {
                 .map(|member| member.inputs.len())
                 .sum(),
             copies: Vec::new(),
+            is_declared: false,
             schema,
         }
     }
 
-    pub fn add_mappings(mut self, mappings: &JsonValue<'_>) -> Result<()> {
+    pub fn add_mappings(mut self, mappings: &JsonValue<'_>, is_declared: bool) -> Result<()> {
+        self.is_declared = is_declared;
         let mut root = self.schema.objects.get("").copied().unwrap_or_default();
         root.dynamic = parse_dynamic(mappings)?.or(root.dynamic);
         self.set_object("", root)?;
@@ -178,6 +183,9 @@ impl<'a> SchemaBuilder<'a> {
                 "type" | "dynamic" | "properties" => {}
                 _ => return Err(create_unsupported_error(key, path)),
             }
+        }
+        if self.is_declared && !object.is_enabled && mapping.find_member("enabled").is_some() {
+            object.dynamic.get_or_insert(Dynamic::False);
         }
         self.set_object(path, object)?;
         match mapping.find_member("properties") {
@@ -402,7 +410,7 @@ impl<'a> SchemaBuilder<'a> {
     }
 }
 
-pub(super) fn check_path_length(path: &str) -> Result<()> {
+pub(crate) fn check_path_length(path: &str) -> Result<()> {
     if path.len() > MAX_FIELD_NAME_BYTES || path.split('.').count() > MAX_PATH_LENGTH {
         let problem = format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
         return Err(create_field_error(path, &problem));

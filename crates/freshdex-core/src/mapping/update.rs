@@ -50,7 +50,7 @@ impl IndexDefinition {
         definition.mappings_json = self.merge_json(vec![update.clone()])?;
         definition
             .schema
-            .apply_change(|schema| SchemaBuilder::new(schema).add_mappings(&update))?;
+            .apply_change(|schema| SchemaBuilder::new(schema).add_mappings(&update, true))?;
         Ok(definition)
     }
 

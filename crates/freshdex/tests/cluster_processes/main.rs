@@ -21,6 +21,7 @@ mod search;
 mod splits;
 mod startup;
 mod storage;
+mod stored_only_fields;
 mod surrogates;
 mod tasks;
 mod values;

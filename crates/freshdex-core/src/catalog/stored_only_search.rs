@@ -1,0 +1,255 @@
+//! Refuses the searches that would skip the values of a [stored-only field](super::stored_only).
+//!
+//! An index from before release 0.2.0 has no markers. Only the current templates can then distinguish its stored-only
+//! fields from the objects that its user has disabled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Templates;
+use super::stored_only::{
+    MARKER_NAME, STORED_ONLY_TYPES, find_marker, is_disabled, list_properties,
+};
+use crate::json::JsonValue;
+use crate::mapping::check_path_length;
+use crate::schema::{FieldKind, ObjectMapping};
+use crate::source_filter::matches_wildcard;
+use crate::{Error, IndexDefinition, Result, Schema};
+
+/// A value of each `match_mapping_type` that a stored-only type can take.
+const SAMPLE_VALUES: [&str; 4] = [r#""a""#, "1", "1.5", "{}"];
+
+/// The stored-only fields of one index.
+#[derive(Default)]
+pub struct StoredOnlyFields {
+    /// The `copy_to` targets of each field and of each of its descendants, by path.
+    copy_targets: BTreeMap<String, Vec<String>>,
+    /// Whether one of them is an object to whose new fields the dynamic templates would apply.
+    has_dynamic_object: bool,
+    /// The disabled objects that may be stored-only fields without a marker.
+    unmarked_paths: BTreeSet<String>,
+}
+
+/// Returns whether `object` is disabled, and not by a request to this release.
+fn is_undeclared(object: &ObjectMapping) -> bool {
+    !object.is_enabled && object.dynamic.is_none()
+}
+
+/// Calls `visit` for each property below `mapping` that is stored-only or disabled. Paths start with `prefix`.
+fn visit_unindexed_properties(
+    mapping: &JsonValue<'_>,
+    prefix: &str,
+    visit: &mut dyn FnMut(String, &JsonValue<'_>),
+) {
+    for (name, child) in list_properties(mapping) {
+        match is_disabled(child) || find_marker(child).is_some() {
+            true => visit(format!("{prefix}{name}"), child),
+            false => visit_unindexed_properties(child, &format!("{prefix}{name}."), visit),
+        }
+    }
+}
+
+fn is_below(path: &str, parent_path: &str) -> bool {
+    (path.strip_prefix(parent_path)).is_some_and(|suffix| suffix.starts_with('.'))
+}
+
+/// Finds one of `paths` that one of `patterns` matches, or names a path below.
+fn find_covered_path<'p>(
+    paths: impl IntoIterator<Item = &'p String>,
+    patterns: &[impl AsRef<str>],
+) -> Option<&'p String> {
+    paths.into_iter().find(|path| {
+        (patterns.iter().map(AsRef::as_ref))
+            .any(|pattern| matches_wildcard(pattern, path) || is_below(pattern, path))
+    })
+}
+
+fn describe_types() -> String {
+    format!("the type [{}]", STORED_ONLY_TYPES.join("] or ["))
+}
+
+impl StoredOnlyFields {
+    pub fn from_definition(definition: &IndexDefinition) -> Result<Self> {
+        let mut fields = Self::default();
+        let objects = &definition.schema.objects;
+        if !definition.mappings_json.contains(MARKER_NAME)
+            && !Self::may_lack_markers(&definition.schema)
+        {
+            return Ok(fields);
+        }
+        let mappings = JsonValue::parse_text(&definition.mappings_json)?;
+        visit_unindexed_properties(&mappings, "", &mut |path, mapping| {
+            // A template has always yielded `type`, which a merge removes only if it adds `properties`.
+            let may_be_derived = (mapping
+                .find_member("type")
+                .or(mapping.find_member("properties")))
+            .is_some();
+            if let Some(marker) = find_marker(mapping) {
+                fields.add_marker(path, marker);
+            } else if may_be_derived && objects.get(&path).is_some_and(is_undeclared) {
+                fields.unmarked_paths.insert(path);
+            }
+        });
+        Ok(fields)
+    }
+
+    fn add_marker(&mut self, path: String, marker: &JsonValue<'_>) {
+        self.has_dynamic_object |= marker.find_member("dynamic").is_some();
+        for (name, child) in list_properties(marker) {
+            self.add_marker(format!("{path}.{name}"), child);
+        }
+        let targets = (marker.find_member("copy_to").into_iter())
+            .flat_map(JsonValue::list_elements)
+            .filter_map(JsonValue::get_scalar_text);
+        self.copy_targets
+            .insert(path, targets.map(str::to_owned).collect());
+    }
+
+    /// Returns false if [`Self::add_template_fields`] adds nothing for an index with `schema`.
+    pub fn may_lack_markers(schema: &Schema) -> bool {
+        schema.objects.values().any(is_undeclared)
+    }
+
+    /// Returns whether [`Self::add_template_fields`] can make [`Self::check_search`] refuse `patterns`.
+    pub fn depends_on_templates(&self, patterns: &[impl AsRef<str>]) -> bool {
+        self.find_unmarked_path(patterns).is_some()
+    }
+
+    /// Finds an unmarked object that one of `patterns` may cover. The names of its descendants are unknown.
+    fn find_unmarked_path(&self, patterns: &[impl AsRef<str>]) -> Option<&String> {
+        self.unmarked_paths.iter().find(|path| {
+            (patterns.iter().map(AsRef::as_ref)).any(|pattern| match pattern.split_once('*') {
+                Some((prefix, _)) => path.starts_with(prefix) || is_below(prefix, path),
+                None => pattern == *path || is_below(pattern, path),
+            })
+        })
+    }
+
+    /// Adds the unmarked objects that `templates` would make stored-only in a new index named `index_name`.
+    pub fn add_template_fields(&mut self, templates: &Templates, index_name: &str) -> Result<()> {
+        // Templates that conflict with each other create no index.
+        let Ok(mut definition) = templates.parse_index_definition(index_name, b"") else {
+            return Ok(());
+        };
+        let mut new_fields = Vec::new();
+        for (path, json) in
+            (self.unmarked_paths.iter()).flat_map(|path| SAMPLE_VALUES.map(|json| (path, json)))
+        {
+            let document = JsonValue::Object(vec![(path.into(), JsonValue::parse_text(json)?)]);
+            // The error reverts the change.
+            let _: Result<(), _> = (definition.schema)
+                .apply_change(|schema| Err(schema.add_fields_of(&document, &mut new_fields)));
+        }
+        let mut add_field = |path: String, mapping: &JsonValue<'_>| {
+            if let Some(marker) = find_marker(mapping)
+                && self.unmarked_paths.remove(&path)
+            {
+                self.add_marker(path, marker);
+            }
+        };
+        let mappings = JsonValue::parse_text(&definition.mappings_json)?;
+        visit_unindexed_properties(&mappings, "", &mut add_field);
+        for field in new_fields {
+            let mapping = JsonValue::parse_text(&field.mapping_json)?;
+            visit_unindexed_properties(&mapping, &format!("{}.", field.path), &mut add_field);
+            add_field(field.path, &mapping);
+        }
+        Ok(())
+    }
+
+    /// Fails if one of `patterns` matches a stored-only field, or names a path below one.
+    pub fn check_search(&self, patterns: &[impl AsRef<str>]) -> Result<()> {
+        find_covered_path(self.copy_targets.keys(), patterns).map_or(Ok(()), |path| {
+            Err(Error::invalid_request(format!(
+                "searching field [{path:.300}] is not supported: it is only stored, because a template gave it {}; \
+                 name the searchable fields instead",
+                describe_types()
+            )))
+        })
+    }
+
+    /// Like [`Self::check_search`], for a change by query. That must not depend on an unmarked object either, nor on a
+    /// `copy_to` target that lacks stored-only values. `parse_search` parses its valid search with another schema.
+    pub fn check_change(
+        &self,
+        schema: &Schema,
+        patterns: &[impl AsRef<str>],
+        parse_search: impl FnOnce(&Schema) -> Result<()>,
+    ) -> Result<()> {
+        self.check_search(patterns)?;
+        if let Some(path) = self.find_unmarked_path(patterns) {
+            return Err(Error::invalid_request(format!(
+                "a change by query must not cover the disabled object [{path:.300}], because a template may have given it {}; \
+                 name the searchable fields instead, or repeat its [enabled: false] in [PUT _mapping] to ignore its values",
+                describe_types()
+            )));
+        }
+        let mut targets = self.list_incomplete_targets(schema);
+        if targets.is_empty() {
+            return Ok(());
+        }
+        let error = Error::invalid_request(format!(
+            "a change by query must not search the [copy_to] targets [{:.300}], which lack the values of a template's fields of {}",
+            Vec::from_iter(targets.iter().cloned()).join(", "),
+            describe_types()
+        ));
+        let restricted_schema = disable_fields(schema, &mut targets);
+        match find_covered_path(&targets, patterns) {
+            None => parse_search(&restricted_schema).map_err(|_| error),
+            Some(_) => Err(error),
+        }
+    }
+
+    /// Returns the `copy_to` targets to which `schema` does not copy the values of some stored-only source.
+    fn list_incomplete_targets(&self, schema: &Schema) -> BTreeSet<String> {
+        let mut incomplete_targets = match self.has_dynamic_object {
+            true => schema.dynamic_rules.list_copy_targets(),
+            false => BTreeSet::new(),
+        };
+        for (source, targets) in &self.copy_targets {
+            let keys = Vec::from_iter(source.split('.'));
+            let inputs = (schema.find_member(keys[0]))
+                .map_or(&[][..], |id| &schema.members[usize::from(id)].inputs);
+            let is_copied = |target: &str| {
+                (inputs.iter()).any(|input| {
+                    input.path == keys[1..] && schema.get_field(input.field_id).name == target
+                })
+            };
+            incomplete_targets.extend(targets.iter().filter(|target| !is_copied(target)).cloned());
+        }
+        incomplete_targets.retain(|target| check_path_length(target).is_ok());
+        incomplete_targets
+    }
+}
+
+/// Returns a copy of `schema` in which no search can name one of `paths`, and adds their multi-fields to those.
+fn disable_fields(schema: &Schema, paths: &mut BTreeSet<String>) -> Schema {
+    let mut schema = schema.clone();
+    for path in &*paths {
+        // A path without a field gets no placeholder below a disabled object.
+        for (length, _) in path.match_indices('.') {
+            schema.objects.entry(path[..length].to_owned()).or_default();
+        }
+        schema.objects.entry(path.clone()).or_default().is_enabled = false;
+    }
+    for field in &mut schema.fields {
+        let parent_path = field.name.rsplit_once('.').map(|(parent, _)| parent);
+        if paths.contains(&field.name) || parent_path.is_some_and(|parent| paths.contains(parent)) {
+            // `cross_fields` would still search an unindexed text field.
+            field.kind = FieldKind::Boolean;
+            (field.is_indexed, field.has_doc_values) = (false, false);
+            paths.insert(field.name.clone());
+        }
+    }
+    schema
+}
+
+impl IndexDefinition {
+    /// See [`StoredOnlyFields::check_search`].
+    pub fn check_field_patterns(&self, patterns: &[impl AsRef<str>]) -> Result<StoredOnlyFields> {
+        if patterns.is_empty() {
+            return Ok(StoredOnlyFields::default());
+        }
+        let fields = StoredOnlyFields::from_definition(self)?;
+        fields.check_search(patterns).map(|()| fields)
+    }
+}

@@ -1,0 +1,176 @@
+//! A template's fields of unsupported types, whose values a search must not skip silently.
+
+use anyhow::Result;
+use freshdex_check::client::Client;
+use freshdex_check::cluster::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::create_options;
+
+async fn put_template(client: &Client, mappings: Value) -> Result<()> {
+    let body = json!({"index_patterns": "logs*", "mappings": mappings});
+    (client.send_request(Method::PUT, "/_template/logs", body)).await?;
+    Ok(())
+}
+
+/// Creates `logs` as the restore of an export does, which applies no template.
+async fn restore_index(client: &Client, mappings: Value) -> Result<()> {
+    let body = json!({"mappings": mappings});
+    (client.send_request(Method::PUT, "/logs?restore=true", body)).await?;
+    Ok(())
+}
+
+/// Returns whether `endpoint` of `logs` refuses the negation of `query` because of a stored-only field.
+async fn is_query_refused(client: &Client, endpoint: &str, query: &Value) -> bool {
+    let body = json!({"query": {"bool": {"must_not": query}}});
+    let result = client.post_json(&format!("/logs/{endpoint}"), body).await;
+    (result.inspect_err(|error| assert!(error.to_string().contains("[geo_point]"), "{error}")))
+        .is_err()
+}
+
+#[tokio::test]
+async fn stored_only_values_reach_their_copy_targets() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let address = json!({"type": "ip", "copy_to": "all", "fields": {"raw": {"type": "keyword"}}});
+    let offer =
+        json!({"seller.name": {"type": "text", "copy_to": ["all"]}, "price": {"type": "long"}});
+    let properties = json!({
+        "all": {"type": "text"}, "ratings": {"type": "float"}, "address": address,
+        "rating": {"type": "half_float", "copy_to": "ratings"},
+        "offers": {"type": "nested", "dynamic": false, "properties": offer},
+    });
+    let rules = json!([{"addresses": {"match": "*_ip", "mapping": address}}]);
+    put_template(
+        client,
+        json!({"properties": properties, "dynamic_templates": rules}),
+    )
+    .await?;
+    let offers = json!([{"seller": {"name": "acme"}, "price": 3, "tags": [1, "a"]}]);
+    for (source, query) in [
+        (json!({"address": "192.0.2.1"}), json!({"all": "192.0.2.1"})),
+        (json!({"peer_ip": "192.0.2.2"}), json!({"all": "192.0.2.2"})),
+        (json!({"rating": 4.5}), json!({"ratings": 4.5})),
+        (json!({"offers": offers}), json!({"all": "acme"})),
+    ] {
+        client.post_json("/logs/_doc", &source).await?;
+        client.post_json("/logs/_flush", "").await?;
+        let body = json!({"query": {"match": query}});
+        let response = client.post_json("/logs/_search", &body).await?;
+        assert_eq!(response["hits"]["hits"][0]["_source"], source);
+        let response = client.post_json("/logs/_delete_by_query", body).await?;
+        assert_eq!(response["deleted"], 1);
+    }
+    for field in [
+        "address",
+        "address.raw",
+        "*.raw",
+        "peer_*",
+        "offers",
+        "offers.price",
+        "*.price",
+        "offers.seller.name",
+    ] {
+        let body = json!({"query": {"exists": {"field": field}}});
+        assert!(
+            client.post_json("/logs/_search", body).await.is_err(),
+            "{field}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn change_by_query_refuses_a_target_that_lacks_stored_only_values() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties = json!({
+        "address": {"type": "ip", "copy_to": "related.addresses"}, "offers": {"type": "nested"},
+        "all": {"type": "text"}, "level": {"type": "long"},
+    });
+    let rules = json!([{"sellers": {"match": "seller", "mapping": {"copy_to": "all"}}}]);
+    put_template(
+        client,
+        json!({"properties": properties, "dynamic_templates": rules}),
+    )
+    .await?;
+    let source = json!({"address": "192.0.2.1", "offers": [{"seller": "acme"}], "level": 1});
+    // The second document maps the target.
+    for source in [source, json!({"related.addresses": "a", "level": 1})] {
+        client.post_json("/logs/_doc", source).await?;
+        for query in [
+            json!({"exists": {"field": "related"}}),
+            json!({"match": {"related.addresses": "192.0.2.1"}}),
+            json!({"term": {"related.addresses.keyword": "192.0.2.1"}}),
+            json!({"match": {"all": "acme"}}),
+            json!({"multi_match": {"query": "192.0.2.1"}}),
+            json!({"multi_match": {"query": "acme", "fields": "all", "type": "cross_fields"}}),
+        ] {
+            assert!(
+                is_query_refused(client, "_delete_by_query", &query).await,
+                "{query}"
+            );
+            assert!(!is_query_refused(client, "_search", &query).await);
+        }
+        let query = json!({"term": {"level": 1}});
+        assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn index_without_markers_keeps_rows_with_stored_only_values() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    // An earlier release derives this from a template.
+    let disabled = json!({"type": "object", "enabled": false});
+    let text = json!({"type": "text"});
+    let properties = json!({"geoip.ip": disabled, "peer.last_ip": disabled, "all": text});
+    restore_index(client, json!({"properties": properties})).await?;
+    let source = json!({"geoip": {"ip": "192.0.2.1"}, "peer": {"last_ip": "192.0.2.2"}});
+    client.post_json("/logs/_doc/1", source).await?;
+    let queries = ["geoip", "peer", "all"].map(|field| json!({"exists": {"field": field}}));
+    for endpoint in ["_delete_by_query", "_update_by_query"] {
+        assert!(is_query_refused(client, endpoint, &queries[0]).await);
+    }
+    let properties = json!({"geoip.ip": {"type": "ip", "copy_to": "all"}, "all": text});
+    let rules = json!([{"addresses": {"match": "*_ip", "mapping": {"type": "ip"}}}]);
+    put_template(
+        client,
+        json!({"properties": properties, "dynamic_templates": rules}),
+    )
+    .await?;
+    for (query, is_search_refused) in queries.iter().zip([true, true, false]) {
+        assert!(
+            is_query_refused(client, "_delete_by_query", query).await,
+            "{query}"
+        );
+        assert_eq!(
+            is_query_refused(client, "_search", query).await,
+            is_search_refused,
+            "{query}"
+        );
+    }
+    assert_eq!(client.get_json("/logs/_count").await?["count"], 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn change_by_query_ignores_an_object_that_the_user_has_disabled() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let mappings = json!({"properties": {"client.raw": {"type": "object", "enabled": false}}});
+    let query = json!({"exists": {"field": "client"}});
+    restore_index(client, mappings.clone()).await?;
+    (client.send_request(Method::PUT, "/logs/_mapping", &mappings)).await?;
+    assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    client.send_request(Method::DELETE, "/logs", "").await?;
+    (client.send_request(Method::PUT, "/logs", json!({"mappings": mappings}))).await?;
+    assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    Ok(())
+}
