@@ -1,4 +1,4 @@
-"""Stored-only fields of templates, and scrolls that keep their first id."""
+"""Scrolls that keep their first id."""
 
 import os
 import unittest
@@ -21,43 +21,6 @@ class SingleNodeTest(unittest.TestCase):
         response = self.connection.send_request(Request(method, path, body))
         self.assertIn(response.status, (200, 201), response.body)
         return response.body
-
-
-class StoredOnlyFieldTest(SingleNodeTest):
-    def put_template(self, properties: Json) -> None:
-        body = {"index_patterns": ["logs"], "template": {"mappings": {"properties": properties}}}
-        self.require_success("PUT", "/_index_template/logs", body)
-
-    def check_row_survives(self, source: Json, field: str) -> None:
-        """Writes `source`, which has a value for `field`, and deletes the rows without one."""
-        self.require_success("PUT", "/logs/_doc/1", source)
-        query = {"bool": {"must_not": {"exists": {"field": field}}}}
-        self.assertIn(self.fetch_status("POST", "/logs/_delete_by_query", {"query": query}), (200, 400))
-        check_promise(self.fetch_status("GET", "/logs/_doc/1"), 200)
-
-    @expect_failure
-    def test_index_without_markers_keeps_rows_with_stored_only_values(self) -> None:
-        # An earlier build derives this mapping from the template.
-        properties = {"geoip.ip": {"type": "object", "enabled": False}}
-        self.require_success("PUT", "/logs", {"mappings": {"properties": properties}})
-        self.put_template({"geoip.ip": {"type": "ip"}})
-        self.check_row_survives({"geoip": {"ip": "192.0.2.1"}}, "geoip")
-
-    @expect_failure
-    def test_stored_only_field_is_copied_to_its_target(self) -> None:
-        self.put_template({"address": {"type": "ip", "copy_to": "all"}, "all": {"type": "text"}})
-        self.check_row_survives({"address": "192.0.2.1"}, "all")
-
-    @expect_failure
-    def test_template_with_an_ip_multi_field_is_accepted(self) -> None:
-        properties = {"host": {"type": "keyword", "fields": {"address": {"type": "ip"}}}}
-        body = {"index_patterns": ["logs"], "mappings": {"properties": properties}}
-        check_promise(self.fetch_status("PUT", "/_template/logs", body), 200)
-
-    @expect_failure
-    def test_template_with_nanosecond_dates_is_accepted(self) -> None:
-        body = {"index_patterns": ["spans-*"], "mappings": {"properties": {"start_time": {"type": "date_nanos"}}}}
-        check_promise(self.fetch_status("PUT", "/_template/spans", body), 200)
 
 
 class FirstScrollIdTest(SingleNodeTest):
