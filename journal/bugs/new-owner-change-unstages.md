@@ -1,4 +1,4 @@
-# A slow bulk got 503 if its shard changed its owner; after the transfer it still does (open)
+# A slow bulk got 503 if its shard changed its owner
 
 Found by the bulks tester: the owner drained during a bulk of 40 MB over links of 5 MB/s. The bulk got 503 after 18 s, and so did a small write behind it. Nothing refused was applied.
 
@@ -11,5 +11,5 @@ or 11.6 s after a kill, and small writes took at most 0.7 s and 1.7 s.
 
 **Cost.** Each round has its own timeouts.
 
-**Open.** If the owner changes between the end of the transfer and the commit, the dispatcher still sends the part inside its prepare:
-`known_issue_slow_write_is_refused_if_its_owner_changes_after_the_transfer`. The dispatcher could return such a request to `submit_write`. That was not attempted, for lack of time.
+**Second fix.** If the owner changed between the end of the transfer and the commit, the part was still sent inside its prepare. The dispatcher now returns such a request
+from its queue for another staging, up to three times. `large_write_is_staged_again_if_its_owner_changes_after_the_transfer` failed before.

@@ -1,7 +1,8 @@
-"""Valid writes that get 429 because of unrelated writes."""
+"""Writes that cause refusals of unrelated writes, or keep an unrelated standby from opening."""
 
 import os
 import re
+import signal
 import socket
 import subprocess
 import tempfile
@@ -11,6 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
+from unittest import mock
 
 from expected_failure import check_promise, expect_failure
 from servers import Connection, Json, Request, Response, run_freshdex, run_process, wait_until
@@ -68,7 +70,7 @@ def create_bulk(index_name: str, size_bytes: int) -> Request:
 
 class SlowLinkTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.executor = self.enterContext(ThreadPoolExecutor(max_workers=1))
+        self.executor = self.enterContext(ThreadPoolExecutor(max_workers=10))
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.addresses: dict[str, str] = {}
@@ -132,6 +134,34 @@ class SlowLinkTest(unittest.TestCase):
         wait_until(lambda: sum(proxy.forwarded_bytes for proxy in proxies) > 1e6, owner, log_path)
         check_promise(self.send_request(gateway_id, other_bulk).status, 200)
 
+    def create_indexes_behind_slow_link(self) -> tuple[str, list[str]]:
+        """Returns a node's id, and the names of 10 indexes that the other node owns."""
+        definition = {"settings": {"number_of_shards": 1, "number_of_replicas": 0}, "mappings": {"dynamic": False}}
+        for number in range(24):
+            self.fetch_json("node-0", Request("PUT", f"/shop-{number}", definition))
+        self.wait_until_green()
+        shards = self.fetch_json("node-0", Request("GET", "/_freshdex/shards"))["shards"]
+        gateway_id, owner_id = sorted(self.addresses, key=[shard["owner"] for shard in shards].count)
+        for proxy in self.proxies.values():
+            proxy.bytes_per_second = 1.5e6
+        return gateway_id, [shard["index"] for shard in shards if shard["owner"] == owner_id][:10]
+
+    def test_large_bulks_of_many_indexes_commit_in_order_until_the_write_timeout(self) -> None:
+        """The transfers need 29 s in all, so the last ones wait for over 10 s."""
+        gateway_id, index_names = self.create_indexes_behind_slow_link()
+        bulks = [create_bulk(index_name, 4_400_000) for index_name in index_names]
+        responses = [self.executor.submit(self.send_request, gateway_id, bulk) for bulk in bulks]
+        self.assertEqual({response.result().status for response in responses}, {200, 429})
+
+    def test_large_bulk_with_small_batches_for_several_indexes_commits(self) -> None:
+        """The transfers need 13 s in all, which exceeds the age limit of a prepare."""
+        gateway_id, index_names = self.create_indexes_behind_slow_link()
+        lines: list[Json] = []
+        for index_name in index_names * 100:
+            lines += [{"index": {"_index": index_name}}, {"data": os.urandom(ROW_BYTES // 2).hex()}]
+        response = self.fetch_json(gateway_id, Request("POST", "/_bulk", lines))
+        self.assertEqual({item["index"]["status"] for item in response["items"]}, {201})
+
 
 class ConditionalScriptTest(unittest.TestCase):
     @expect_failure
@@ -152,3 +182,38 @@ class ConditionalScriptTest(unittest.TestCase):
         response = connection.send_request(Request("POST", "/shop/_bulk", lines))
         self.assertEqual(response.status, 200, response.body)
         check_promise(response.body["items"][-1]["update"]["status"], 200)
+
+
+class NewStandbyTest(unittest.TestCase):
+    def test_standby_of_a_busy_shard_opens_beside_many_written_shards(self) -> None:
+        """Explicit flushes replace those of a high write rate, so that several occur during each open."""
+        self.enterContext(mock.patch.dict(os.environ, FRESHDEX_CORES="2", FRESHDEX_MEMORY_MIB="1024"))
+        arguments = ["--nodes=2", "--put-latency=0", "--get-latency=400ms"]
+        nodes = self.enterContext(run_freshdex(Path(os.environ["FRESHDEX_BINARY"]), arguments))
+        for node in nodes:
+            self.addCleanup(os.kill, node.pid, signal.SIGKILL)
+
+        def send_request(method: str, path: str, body: Json = None) -> int:
+            with closing(Connection(nodes[0].url)) as connection:
+                return connection.send_request(Request(method, path, body)).status
+
+        for index_name, shard_count, replica_count in ("busy", 1, 0), ("other", 96, 1):
+            settings = {"number_of_shards": shard_count, "number_of_replicas": replica_count}
+            definition = {"settings": settings, "mappings": {"dynamic": False}}
+            self.assertEqual(send_request("PUT", f"/{index_name}", definition), 200)
+        self.assertEqual(send_request("GET", "/_cluster/health?wait_for_status=green&wait_for_nodes=2"), 200)
+        stop_event = threading.Event()
+
+        def repeat_request(path: str, body: Json) -> None:
+            while not stop_event.wait(0.15):
+                send_request("POST", path, body)
+
+        executor = self.enterContext(ThreadPoolExecutor(max_workers=3))
+        self.addCleanup(stop_event.set)
+        executor.submit(repeat_request, "/other/_bulk", ['{"index":{}}', "{}"] * 600)
+        executor.submit(repeat_request, "/busy/_doc/1", {"html": "x" * (2 << 20)})
+        executor.submit(repeat_request, "/busy/_flush", None)
+        time.sleep(1)
+        self.assertEqual(send_request("PUT", "/busy/_settings", {"number_of_replicas": 1}), 200)
+        time.sleep(1)
+        check_promise(send_request("GET", "/_cluster/health/busy?wait_for_status=green&timeout=8s"), 200)

@@ -55,6 +55,8 @@ pub struct WriteOrigin {
     /// The time since the node received the request.
     pub request_age: Duration,
     pub is_disconnected: Arc<AtomicBool>,
+    /// About the size of the request's concurrent batches for other indexes.
+    pub other_batch_bytes: usize,
 }
 
 /// The members of the cluster at one revision of its state.

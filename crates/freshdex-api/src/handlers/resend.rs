@@ -79,6 +79,10 @@ impl ParsedBody {
         }
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// Returns the current form of `index`, if the operations that were encoded for `index` are valid for that.
     pub async fn find_equivalent_index(&self, api: &Api, index: &Index) -> Option<Index> {
         let list_keys = async || {

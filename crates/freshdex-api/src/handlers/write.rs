@@ -377,11 +377,13 @@ async fn send_batch(
         }
     }
     let results = match parsed_body {
-        None => send_operations(request, index, shards).await?,
-        Some(_) => {
+        None => send_operations(request, index, shards, 0).await?,
+        Some(body) => {
+            let other_batch_bytes = body.get_size_bytes().saturating_sub(body_bytes);
             let shards = &shards;
-            let send_shards =
-                |index| async move { send_operations(request, &index, shards.clone()).await };
+            let send_shards = |index| async move {
+                send_operations(request, &index, shards.clone(), other_batch_bytes).await
+            };
             Box::pin(run_until_current(
                 request.api,
                 index.clone(),
@@ -431,10 +433,12 @@ async fn send_operations(
     request: &Request<'_>,
     index: &Index,
     shards: Vec<ShardOperations>,
+    other_batch_bytes: usize,
 ) -> BatchResult {
     let origin = WriteOrigin {
         request_age: request.start_time.elapsed(),
         is_disconnected: request.is_disconnected.clone(),
+        other_batch_bytes,
     };
     let mut write = request
         .api

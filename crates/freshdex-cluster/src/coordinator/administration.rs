@@ -57,6 +57,28 @@ pub(crate) enum Administration {
         definition: Arc<IndexDefinition>,
         token: u64,
     },
+    /// From cluster version 3 on. `request` has a token, and has no effect if an earlier copy's may have been evicted.
+    Expiring {
+        /// No copy of `request` was applied up to this version.
+        catalog_version: u64,
+        request: Box<Self>,
+    },
+}
+
+impl Administration {
+    /// Returns the token that is recorded in the state's `change_tokens`.
+    pub(crate) fn get_change_token(&self) -> Option<u64> {
+        match *self {
+            Self::ChangeCatalog {
+                change: CatalogChange::AddNewFields { .. },
+                ..
+            } => None,
+            Self::ChangeCatalog { token, .. } | Self::ReplaceDefinitionOnce { token, .. } => {
+                Some(token)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +91,8 @@ pub(crate) enum AdministrationReply {
     Done,
     Members(MemberList),
     StateUpdate(Box<StateUpdate>),
+    /// This copy of an [`Administration::Expiring`] had no effect.
+    Expired,
 }
 
 impl Request for Administration {
@@ -126,6 +150,18 @@ impl Coordinator {
             _ => Vec::new(),
         };
         let reply = match request {
+            Administration::Expiring {
+                catalog_version,
+                request,
+            } => {
+                let is_expired = request
+                    .get_change_token()
+                    .is_some_and(|token| self.may_have_evicted_token(token, catalog_version));
+                return match is_expired {
+                    true => drop(sender.send(Ok(AdministrationReply::Expired))),
+                    false => self.administer_cluster(context, *request, sender),
+                };
+            }
             Administration::GetStatus | Administration::ListMembers
                 if !self.is_authoritative(context) =>
             {

@@ -44,6 +44,12 @@ impl Coordinator {
         self.state.catalog_version += 1;
     }
 
+    /// Returns whether `token` may have been recorded after `catalog_version`, and evicted. Each token raises the version.
+    pub(super) fn may_have_evicted_token(&self, token: u64, catalog_version: u64) -> bool {
+        self.state.catalog_version > catalog_version + MAX_TOKEN_COUNT as u64
+            && !self.state.change_tokens.contains(&token)
+    }
+
     /// Returns the indexes that `change` addresses, whether or not it alters them.
     pub(super) fn list_addressed_indexes(&self, change: &CatalogChange) -> Vec<IndexId> {
         let find_id = |name: &String| Some(self.state.find_index(name)?.index.id);

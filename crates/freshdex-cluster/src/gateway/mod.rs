@@ -3,6 +3,7 @@
 //! A query chooses a view among the coordinator's publications, and reads every shard at the view's timestamp on a
 //! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
 
+mod catalog_confirmation;
 mod definition;
 mod export;
 pub(crate) mod forwarding;
@@ -19,6 +20,7 @@ mod search;
 mod service;
 mod settings;
 mod staging;
+mod upload_link;
 mod view;
 pub(crate) mod write;
 mod write_request;

@@ -55,19 +55,42 @@ impl Gateway {
         &self,
         mut request: Administration,
     ) -> Result<AdministrationReply> {
-        self.load_current_state().await?;
-        let attempt = || {
-            let call = self.call_coordinator(request.clone());
-            if let Administration::DeleteIndex { is_repeated, .. } = &mut request {
-                *is_repeated = true;
+        let start_time = self.runtime.get_time();
+        loop {
+            let state = self.load_current_state().await?;
+            let is_expiring = request.get_change_token().is_some()
+                && state.get_cluster_version() >= ClusterVersion::V3;
+            let mut copy_count = 0;
+            let attempt = || {
+                copy_count += 1;
+                let call = self.call_coordinator(match is_expiring {
+                    true => Administration::Expiring {
+                        catalog_version: state.catalog_version,
+                        request: Box::new(request.clone()),
+                    },
+                    false => request.clone(),
+                });
+                if let Administration::DeleteIndex { is_repeated, .. } = &mut request {
+                    *is_repeated = true;
+                }
+                call
+            };
+            match self.retry_while_unavailable(attempt).await {
+                Ok(AdministrationReply::Expired) => {}
+                Err(error) if error.kind == ErrorKind::Unavailable => {
+                    return Err(Error::new(ErrorKind::OutcomeUnknown, error.message));
+                }
+                result => return result,
             }
-            call
-        };
-        let result = self.retry_while_unavailable(attempt).await;
-        result.map_err(|error| match error.kind {
-            ErrorKind::Unavailable => Error::new(ErrorKind::OutcomeUnknown, error.message),
-            _ => error,
-        })
+            let error =
+                Error::overloaded("too many other requests have changed the catalog meanwhile");
+            if copy_count > 1 {
+                return Err(error.into_partial_failure("the change was sent"));
+            }
+            if self.runtime.get_elapsed(start_time) >= self.config.query_timeout {
+                return Err(error);
+            }
+        }
     }
 
     pub(super) async fn submit_write(
@@ -90,21 +113,24 @@ impl Gateway {
         }
         let (reply, receiver) = oneshot::channel();
         let arrival_time = self.runtime.get_time();
-        let mut request = WriteRequest {
+        let request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
             operations,
             staged_parts: BTreeMap::new(),
+            restaging: None,
             size_bytes,
             arrival_time,
             origin,
             reply,
         };
         let uploads = match self.needs_staging(&request) {
-            true => Some(Box::pin(self.stage_request(&mut request)).await?),
-            false => None,
+            true => Some(Box::pin(self.stage_and_post_request(request)).await?),
+            false => {
+                self.write_inbox.post_write_request(request);
+                None
+            }
         };
-        self.write_inbox.post_write_request(request);
         let result = receiver.await;
         if let (Some(uploads), Ok(Err(error))) = (uploads, &result)
             && error.kind == ErrorKind::OutdatedDefinition

@@ -2,11 +2,10 @@
 //!
 //! A prepare must arrive within its age limit and before the next change of the definition, and its index waits for it.
 //! A staged write's prepares only refer to the operations, so none of that depends on its size. A part whose owner has
-//! reached its limit of staged bytes, or whose shard moves after the staging, is sent inside its prepare.
+//! reached its limit of staged bytes is sent inside its prepare.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,27 +16,23 @@ use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::Gateway;
-use super::write_request::{StagedParts, WriteRequest};
+use super::upload_link::UploadLink;
+use super::write_request::{Restaging, StagedParts, WriteRequest};
 use crate::catalog::{NodeId, ShardKey};
 use crate::commit::staging::{StagedPart, StagingRequest, UPLOAD_IDLE_TIMEOUT, UploadId};
 use crate::replica::ReplicaHost;
 use crate::rpc::Alternative;
 
-/// The limits of the calls in flight to one node, each of one chunk's size. Other writes and probes wait behind them.
-const MIN_WINDOW_CALLS: usize = 2;
-const MAX_WINDOW_CALLS: usize = 64;
-/// The window is one more than the number of calls that have succeeded within this interval.
-const WINDOW_INTERVAL: Duration = Duration::from_millis(200);
 /// Small enough that a link of 100 kB/s delivers the smallest window before its calls time out.
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// A request of this age has probably been aborted before, so it is staged from [`MIN_DELAYED_REQUEST_BYTES`].
+/// A request of this age has probably been aborted before, so it is staged from [`MIN_DELAYED_REQUEST_BYTES`]. That
+/// size is halved with each further multiple of this age. A staged request has its own batch, so small ones come last.
 const DELAYED_REQUEST_AGE: Duration = Duration::from_secs(1);
 const MIN_DELAYED_REQUEST_BYTES: usize = 256 << 10;
 
@@ -47,18 +42,12 @@ const UPLOAD_RETENTION: Duration = Duration::from_secs(5);
 /// Each round after the first transfers the parts whose shards have moved.
 const MAX_STAGING_ROUNDS: usize = 3;
 
-/// The uploads of one index to one node, which run one at a time in arrival order.
-#[derive(Default)]
-struct UploadQueue {
-    /// When the latest calls succeeded. The running upload holds the lock.
-    reply_times: tokio::sync::Mutex<VecDeque<Time>>,
-    /// Whether the latest call failed with `Unavailable`.
-    is_unreachable: AtomicBool,
-}
+/// How often a queued request is staged again. After that, a part whose shard has moved is sent inside its prepare.
+const MAX_RESTAGING_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct StagingState {
-    upload_queues: Mutex<BTreeMap<(NodeId, IndexId), Arc<UploadQueue>>>,
+    links: Mutex<BTreeMap<NodeId, Arc<UploadLink>>>,
     /// Each with its expiry time.
     retained_uploads: Arc<Mutex<Vec<(Upload, Time)>>>,
 }
@@ -135,14 +124,41 @@ fn group_chunks(chunks: &[Bytes]) -> Vec<Vec<(usize, Bytes)>> {
 
 impl Gateway {
     pub(super) fn needs_staging(&self, request: &WriteRequest) -> bool {
-        let is_delayed = request.origin.request_age >= DELAYED_REQUEST_AGE;
-        (request.size_bytes >= self.config.min_staged_write_bytes
-            || (is_delayed && request.size_bytes >= MIN_DELAYED_REQUEST_BYTES))
+        let age_multiple = request.origin.request_age.as_secs() / DELAYED_REQUEST_AGE.as_secs();
+        let is_delayed = age_multiple > 0
+            && request.size_bytes
+                >= MIN_DELAYED_REQUEST_BYTES / 2usize.saturating_pow(age_multiple as u32 - 1);
+        let total_bytes = request.size_bytes + request.origin.other_batch_bytes;
+        (total_bytes >= self.config.min_staged_write_bytes || is_delayed)
             && self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V3
     }
 
-    /// Sets `request.staged_parts`, which are valid while the returned uploads exist.
-    pub(super) async fn stage_request(&self, request: &mut WriteRequest) -> Result<Vec<Upload>> {
+    /// Returns once `request` can no longer be staged again. Its parts are valid while the returned uploads exist.
+    pub(super) async fn stage_and_post_request(
+        &self,
+        mut request: WriteRequest,
+    ) -> Result<Vec<Upload>> {
+        let mut uploads = self.stage_request(&mut request).await?;
+        for _ in 0..MAX_RESTAGING_COUNT {
+            let owners = (request.operations.iter().flatten())
+                .map(|part| (part.shard_id, self.find_part_owner(&request, part)))
+                .collect();
+            let (sender, receiver) = oneshot::channel();
+            request.restaging = Some(Restaging { owners, sender });
+            self.write_inbox.post_write_request(request);
+            let Ok(returned) = receiver.await else {
+                return Ok(uploads);
+            };
+            request = returned;
+            uploads.extend(self.stage_request(&mut request).await?);
+        }
+        self.write_inbox.post_write_request(request);
+        Ok(uploads)
+    }
+
+    /// Extends `request.staged_parts` by those that the current owners lack.
+    async fn stage_request(&self, request: &mut WriteRequest) -> Result<Vec<Upload>> {
+        let start_time = self.runtime.get_time();
         let mut uploads = Vec::new();
         for _ in 0..MAX_STAGING_ROUNDS {
             self.retry_while_unavailable(|| std::future::ready(self.check_part_owners(request)))
@@ -166,8 +182,8 @@ impl Gateway {
                 uploads.push(upload);
             }
         }
-        // The write timeout starts now, and the receipt time stays.
-        let duration = self.runtime.get_elapsed(request.arrival_time);
+        // The write timeout excludes the staging, and the receipt time stays.
+        let duration = self.runtime.get_elapsed(start_time);
         request.arrival_time += duration;
         request.origin.request_age += duration;
         Ok(uploads)
@@ -255,29 +271,16 @@ impl Gateway {
         upload: &Upload,
         is_needed: &(dyn Fn() -> bool + Sync),
     ) -> Result<bool> {
-        let queue = {
-            let mut queues = self.staging.upload_queues.lock();
-            queues.retain(|_, queue| Arc::strong_count(queue) > 1);
-            queues
-                .entry((upload.node_id, index_id))
-                .or_default()
-                .clone()
+        let link = {
+            let mut links = self.staging.links.lock();
+            links.retain(|_, link| Arc::strong_count(link) > 1);
+            links.entry(upload.node_id).or_default().clone()
         };
-        let timeout = self.config.write_timeout;
-        let lock = self
-            .runtime
-            .run_with_timeout(timeout, queue.reply_times.lock());
-        let Some(mut reply_times) = lock.await else {
-            return Err(match queue.is_unreachable.load(Relaxed) {
-                true => Error::unavailable(format!(
-                    "the write waited {timeout:?} for an unreachable owner"
-                )),
-                false => Error::overloaded(format!(
-                    "the write waited {timeout:?} behind the transfers of earlier writes"
-                )),
-            });
-        };
-        let (is_unreachable, retry_permit) = (&queue.is_unreachable, &Semaphore::new(1));
+        let size_bytes = upload.chunks.iter().map(Bytes::len).sum();
+        let _permit = self
+            .wait_for_link(&link, link.admit_upload(index_id, size_bytes))
+            .await?;
+        let (link, retry_permit) = (&*link, &Semaphore::new(1));
         let send_group = |chunks| async move {
             let message = StagingRequest::AddChunks(upload.id, chunks);
             let attempt = || async {
@@ -289,7 +292,7 @@ impl Gateway {
                     Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
                     result => Ok(result.is_ok()),
                 };
-                is_unreachable.store(result.is_err(), Relaxed);
+                link.is_unreachable.store(result.is_err(), Relaxed);
                 result
             };
             if let Ok(has_arrived) = attempt().await {
@@ -299,22 +302,35 @@ impl Gateway {
             let _permit = retry_permit.acquire().await;
             self.retry_while_unavailable(attempt).await
         };
-        let mut groups = group_chunks(&upload.chunks).into_iter();
-        let mut calls = FuturesUnordered::new();
-        loop {
-            reply_times.retain(|time| self.runtime.get_elapsed(*time) < WINDOW_INTERVAL);
-            let window_calls = (reply_times.len() + 1).clamp(MIN_WINDOW_CALLS, MAX_WINDOW_CALLS);
-            while calls.len() < window_calls
-                && let Some(group) = groups.next()
-            {
-                calls.push(send_group(group));
-            }
-            match calls.next().await {
-                Some(Ok(true)) => reply_times.push_back(self.runtime.get_time()),
-                Some(result) => return result,
-                None => return Ok(true),
-            }
-        }
+        let admit_group = |chunks| async move {
+            let permit = self
+                .wait_for_link(link, link.admit_call(&self.runtime))
+                .await?;
+            Ok(async move {
+                let has_arrived = send_group(chunks).await?;
+                if has_arrived {
+                    permit.record_reply(self.runtime.get_time());
+                }
+                Ok(has_arrived)
+            })
+        };
+        stream::iter(group_chunks(&upload.chunks))
+            .then(admit_group)
+            .try_buffer_unordered(usize::MAX)
+            .try_all(std::future::ready)
+            .boxed()
+            .await
+    }
+
+    /// Fails unless `admission` ends within the write timeout.
+    async fn wait_for_link<T>(
+        &self,
+        link: &UploadLink,
+        admission: impl Future<Output = T>,
+    ) -> Result<T> {
+        let timeout = self.config.write_timeout;
+        let permit = self.runtime.run_with_timeout(timeout, admission).await;
+        permit.ok_or_else(|| link.create_timeout_error(timeout))
     }
 
     fn take_retained_upload(&self, node_id: NodeId, chunks: &[Bytes]) -> Option<Upload> {

@@ -13,11 +13,12 @@ use bytes::Bytes;
 use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
-use freshdex_core::{Error, ErrorKind, IndexDefinition, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, ShardId, Timestamp};
 use freshdex_flow::CreditPool;
 use freshdex_runtime::Time;
 
 use super::Gateway;
+use super::catalog_confirmation::CatalogConfirmation;
 use super::inbox::InboxCollector;
 use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{IndexState, ShardKey};
@@ -53,6 +54,9 @@ const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(800);
 /// Requests that are read this soon after a pause were probably waiting in a socket during it.
 const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
 
+/// How long the undecided batches of a deleted index wait for a refusal, which the cluster state can overtake.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
 pub(crate) struct WriteDispatcher {
     inbox: InboxCollector,
     credits: Arc<CreditPool>,
@@ -61,6 +65,7 @@ pub(crate) struct WriteDispatcher {
     batch_count: u64,
     /// Requests that the node received before it are refused unless they are committed.
     pause_refusal_time: Time,
+    catalog_confirmation: CatalogConfirmation,
     next_timeout_check_time: Time,
     has_progress: bool,
 }
@@ -73,6 +78,8 @@ struct IndexDispatcher {
     next_dispatch_time: Time,
     /// The first abort since the last commit.
     first_abort_time: Option<Time>,
+    /// When this node learned that the index was deleted or split.
+    removal_time: Option<Time>,
     admission: WriteAdmission,
 }
 
@@ -98,6 +105,7 @@ impl WriteDispatcher {
             indexes: BTreeMap::new(),
             batch_count: 0,
             pause_refusal_time: Time::ZERO,
+            catalog_confirmation: CatalogConfirmation::Complete,
             next_timeout_check_time: Time::ZERO,
             has_progress: false,
         }
@@ -117,8 +125,7 @@ impl WriteDispatcher {
                             context.now,
                         ))
                     })
-                    .queue
-                    .push_back(request),
+                    .insert_request(request),
             }
         }
     }
@@ -127,6 +134,12 @@ impl WriteDispatcher {
     pub(crate) fn refuse_held_requests(&mut self, now: Time) {
         self.pause_refusal_time = now + PAUSE_REFUSAL_PERIOD;
         self.refuse_queued_requests(&create_pause_error());
+    }
+
+    /// Sends no batch until the node has a catalog that was current after this call.
+    pub(crate) fn start_catalog_confirmation(&mut self) {
+        self.catalog_confirmation =
+            CatalogConfirmation::AwaitsView(self.coordinator.request_view());
     }
 
     fn refuse_queued_requests(&mut self, error: &Error) {
@@ -227,24 +240,29 @@ impl WriteDispatcher {
                 self.refuse_queued_requests(&error);
             }
         }
+        let is_catalog_confirmed = self.catalog_confirmation.poll_confirmation(
+            context,
+            &self.coordinator,
+            is_timeout_check_due,
+        );
         let state = context.state.clone();
         self.indexes.retain(|index_id, index| {
             let Some(index_state) = state.indexes.get(index_id) else {
-                index.abandon_batches();
-                index.fail_all_requests();
-                return false;
+                index.abandon_requests(context);
+                return !index.batches.is_empty();
             };
             if has_progress {
                 index.acknowledge_batches(context, *index_id);
             }
             if is_timeout_check_due {
                 index.check_timeouts(context, *index_id);
+                index.control_queue(context, *index_id, is_catalog_confirmed);
             }
-            index.refuse_outdated_requests(context.now, &index_state.index.definition);
-            while index.can_dispatch(context, *index_id) {
+            index.refuse_outdated_requests(context.now, index_state);
+            while is_catalog_confirmed && index.can_dispatch(context, *index_id) {
                 self.batch_count += 1;
                 index.dispatch_batch(context, index_state, self.batch_count);
-                index.refuse_outdated_requests(context.now, &index_state.index.definition);
+                index.refuse_outdated_requests(context.now, index_state);
             }
             !is_timeout_check_due || !index.queue.is_empty() || !index.batches.is_empty()
         });
@@ -276,8 +294,17 @@ impl IndexDispatcher {
             bytes_in_flight: 0,
             next_dispatch_time: Time::ZERO,
             first_abort_time: None,
+            removal_time: None,
             admission,
         }
+    }
+
+    /// Keeps the queue in the order of arrival.
+    fn insert_request(&mut self, request: WriteRequest) {
+        let position = self
+            .queue
+            .partition_point(|queued| queued.arrival_time <= request.arrival_time);
+        self.queue.insert(position, request);
     }
 
     /// Returns how long the oldest batch has been waiting for its outcome.
@@ -299,17 +326,21 @@ impl IndexDispatcher {
         get_window_bytes(context, index_id).saturating_sub(self.bytes_in_flight)
     }
 
-    /// Also refuses abandoned ones. Requests further back in the queue are refused when they reach its front.
-    fn refuse_outdated_requests(&mut self, now: Time, definition: &IndexDefinition) {
+    /// Also refuses abandoned ones, and returns those that must be staged again. Requests further back in the queue are
+    /// checked when they reach its front.
+    fn refuse_outdated_requests(&mut self, now: Time, index: &IndexState) {
+        let definition = &index.index.definition;
         while let Some(request) = self
             .queue
-            .pop_front_if(|request| !request.may_be_sent(now, definition))
+            .pop_front_if(|request| !request.may_be_sent(now, index))
         {
-            let error = match request.is_abandoned(now) {
-                true => create_abandonment_error(),
-                false => Error::outdated_definition(&definition.name),
-            };
-            request.fail_request(error);
+            if request.is_abandoned(now) {
+                request.fail_request(create_abandonment_error());
+            } else if request.is_outdated(definition) {
+                request.fail_request(Error::outdated_definition(&definition.name));
+            } else {
+                request.return_for_staging();
+            }
         }
     }
 
@@ -338,7 +369,7 @@ impl IndexDispatcher {
             && let Some(request) = self.queue.pop_front_if(|request| {
                 request.operations.is_some()
                     && request.staged_parts.is_empty()
-                    && request.may_be_sent(context.now, &index.index.definition)
+                    && request.may_be_sent(context.now, index)
             })
         {
             size_bytes += request.size_bytes;
@@ -424,10 +455,7 @@ impl IndexDispatcher {
                     context.config.write_timeout
                 )));
             } else {
-                let position = self
-                    .queue
-                    .partition_point(|queued| queued.arrival_time <= request.arrival_time);
-                self.queue.insert(position, request);
+                self.insert_request(request);
             }
         }
     }
@@ -494,12 +522,17 @@ impl IndexDispatcher {
             }
         }
         status_requests.send_status_requests(context, index_id, None);
-        self.control_queue(context, index_id);
     }
 
-    fn control_queue(&mut self, context: &mut Context, index_id: IndexId) {
+    fn control_queue(
+        &mut self,
+        context: &mut Context,
+        index_id: IndexId,
+        is_catalog_confirmed: bool,
+    ) {
         let publication = context.get_publication(index_id);
-        let is_available = publication.is_writable && !self.is_stalled(context);
+        let is_available =
+            is_catalog_confirmed && publication.is_writable && !self.is_stalled(context);
         let window_bytes = get_window_bytes(context, index_id);
         let wait_cause = match is_available {
             true => (self.bytes_in_flight >= window_bytes).then_some(WaitCause::FullWindow),
@@ -536,22 +569,23 @@ impl IndexDispatcher {
     }
 
     /// Operations in flight may have been committed, and read, copied or inherited since, so they must not be repeated.
-    fn abandon_batches(&mut self) {
-        let has_operations =
-            |_: &u64, batch: &mut BatchInFlight| batch.requests[0].operations.is_some();
-        for (_, batch) in self.batches.extract_if(.., has_operations) {
-            batch.fail_as_unknown(
-                "the index was deleted or split before the outcome of the write was known"
-                    .to_owned(),
-            );
+    fn abandon_requests(&mut self, context: &Context) {
+        let removal_time = *self.removal_time.get_or_insert(context.now);
+        let is_expired = context.get_elapsed(removal_time) >= REFUSAL_TIMEOUT;
+        let is_freeze = |batch: &BatchInFlight| batch.requests[0].operations.is_none();
+        let is_final = |_: &u64, batch: &mut BatchInFlight| {
+            is_expired || batch.commit_timestamp.is_some() || is_freeze(batch)
+        };
+        for (_, batch) in self.batches.extract_if(.., is_final) {
+            match is_freeze(&batch) {
+                true => self.queue.extend(batch.requests),
+                false => batch.fail_as_unknown(
+                    "the index was deleted or split before the outcome of the write was known"
+                        .to_owned(),
+                ),
+            }
         }
-    }
-
-    fn fail_all_requests(&mut self) {
-        let in_flight = std::mem::take(&mut self.batches)
-            .into_values()
-            .flat_map(|batch| batch.requests);
-        for request in self.queue.drain(..).chain(in_flight) {
+        for request in self.queue.drain(..) {
             request.fail_request(Error::new(
                 ErrorKind::IndexNotFound,
                 "the index was deleted",

@@ -23,11 +23,18 @@ pub(crate) struct WriteRequest {
     pub operations: Option<Vec<ShardOperations>>,
     /// A request that has some shares its batch with no other.
     pub staged_parts: StagedParts,
+    pub restaging: Option<Restaging>,
     pub size_bytes: usize,
-    /// When it entered the inbox.
+    /// When it was submitted, plus the duration of its staging.
     pub arrival_time: Time,
     pub origin: WriteOrigin,
     pub reply: oneshot::Sender<Result<WriteReply>>,
+}
+
+/// Returns a queued request to its submitter once one of its shards has another owner than at the end of its staging.
+pub(crate) struct Restaging {
+    pub owners: Vec<(ShardId, Option<NodeId>)>,
+    pub sender: oneshot::Sender<WriteRequest>,
 }
 
 pub(crate) struct WriteReply {
@@ -37,7 +44,7 @@ pub(crate) struct WriteReply {
 }
 
 impl WriteRequest {
-    fn is_outdated(&self, definition: &IndexDefinition) -> bool {
+    pub(super) fn is_outdated(&self, definition: &IndexDefinition) -> bool {
         self.operations.is_some() && self.definition_version != definition.version
     }
 
@@ -53,8 +60,27 @@ impl WriteRequest {
                 && self.origin.is_disconnected.load(Relaxed))
     }
 
-    pub(super) fn may_be_sent(&self, now: Time, definition: &IndexDefinition) -> bool {
-        !self.is_outdated(definition) && !self.is_abandoned(now)
+    pub(super) fn may_be_sent(&self, now: Time, index: &IndexState) -> bool {
+        !self.is_outdated(&index.index.definition)
+            && !self.is_abandoned(now)
+            && !self.needs_restaging(index)
+    }
+
+    fn needs_restaging(&self, index: &IndexState) -> bool {
+        let mut owners = self
+            .restaging
+            .iter()
+            .flat_map(|restaging| &restaging.owners);
+        owners.any(|&(shard_id, staged_owner)| {
+            let owner = index.shards[shard_id as usize].owner;
+            owner.is_some() && owner != staged_owner
+        })
+    }
+
+    pub(super) fn return_for_staging(mut self) {
+        if let Some(restaging) = self.restaging.take() {
+            drop(restaging.sender.send(self));
+        }
     }
 
     /// Returns the operations of `shard_id` if its current owner holds them.

@@ -29,6 +29,11 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer gap between two polls means that the process was paused.
 const PAUSE_THRESHOLD: Duration = TIMINGS.pause_threshold;
 
+/// After a longer pause, a coordinator's lease may have ended, and its successor may have removed it.
+const MIN_REMOVAL_PAUSE: Duration = TIMINGS
+    .lease_duration
+    .saturating_sub(TIMINGS.renewal_interval);
+
 const MAX_EVENTS_PER_POLL: usize = 256;
 
 pub(super) enum Event {
@@ -117,6 +122,9 @@ impl ControlLoop {
         let gap = now.saturating_sub(self.context.now);
         self.context.now = now;
         self.context.lease_now = self.context.runtime.get_lease_time();
+        if gap > MIN_REMOVAL_PAUSE {
+            self.writes.start_catalog_confirmation();
+        }
         if gap > PAUSE_THRESHOLD {
             tracing::warn!(
                 ?gap,

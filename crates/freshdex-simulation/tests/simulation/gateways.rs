@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
 use freshdex_core::catalog::{Access, CatalogChange};
-use freshdex_core::mapping::SettingsUpdate;
+use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::query::Query;
@@ -89,6 +89,124 @@ fn write_beside_an_alias_swap_and_a_deletion_is_neither_repeated_nor_refused_onc
                 "wrong answer: {key} is in {count} indexes after {result:?}"
             );
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn write_to_a_deleted_index_is_refused_by_a_coordinator_that_was_replaced_in_a_short_pause() {
+    run_directed(8, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let paused = find_coordinator(cluster)?;
+        let body = br#"{"settings":{"number_of_shards":4}}"#;
+        let definition = parse_index_definition("old", body)?;
+        let creation = paused.call_node(|node| async move { node.create_index(definition).await });
+        let index = creation.await.context("the node is running")??;
+        cluster.wait_until_green().await?;
+        // The node refuses all writes that it held in a pause of over 1 s.
+        paused.process.pause_process(SECOND * 19 / 20);
+        let writes = check_writes_are_refused(&paused, index);
+        // The partition keeps the next cluster state from the node until it has handled the writes.
+        let (isolated, others): (Vec<_>, Vec<_>) =
+            (0..TOPOLOGY.node_count).partition(|machine| *machine == paused.process.machine);
+        (cluster.network).add_partition(&isolated, &others, LinkFault::Hold, 4 * SECOND);
+        let other = cluster
+            .find_node(others[0])
+            .context("the node is running")?;
+        futures::try_join!(writes, delete_old_index(&other)).map(drop)
+    });
+}
+
+#[test]
+fn write_to_a_deleted_index_is_refused_although_the_cluster_state_overtakes_the_refusal() {
+    run_directed(8, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        create_indexes(cluster).await?;
+        let shards = cluster.wait_until_green().await?.shards;
+        let shard = shards.iter().find(|shard| shard.index == "old");
+        let owner = &shard.context("the index has a shard")?.owner;
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| Some(node.process.machine.to_string()) != *owner)
+            .context("the cluster has four nodes")?;
+        let lookup = gateway.call_node(|node| async move { node.find_index("old").await });
+        let index = lookup.await.context("the node is running")??;
+        // The gateway then learns of the deletion before it receives the owner's refusals.
+        let (from, to) = ([gateway.process.machine], cluster.list_machines());
+        for message_type in ["Prepare", "StatusRequests"].map(Some) {
+            (cluster.network).add_selective_fault(
+                &from,
+                &to,
+                message_type,
+                LinkFault::Hold,
+                SECOND * 3 / 4,
+            );
+        }
+        futures::try_join!(
+            check_writes_are_refused(&gateway, index),
+            delete_old_index(&gateway)
+        )
+        .map(drop)
+    });
+}
+
+async fn delete_old_index(gateway: &NodeHandle) -> Result<()> {
+    let deletion = gateway.call_node(|node| async move { node.delete_index("old").await });
+    Ok(deletion.await.context("the node is running")??)
+}
+
+async fn check_writes_are_refused(gateway: &NodeHandle, index: Index) -> Result<()> {
+    let writes = (0..16).map(|number| {
+        let (index, key) = (index.clone(), format!("key{number}"));
+        let write = gateway.call_node(move |node| async move {
+            sleep(SECOND / 100 * number).await;
+            write_rows(&node, &index, OperationKind::Index, &[&key], &json!({})).await
+        });
+        async { Some(write.await?.err()?.kind) }
+    });
+    let kinds = futures::future::join_all(writes).await;
+    ensure!(
+        kinds == [Some(ErrorKind::IndexNotFound); 16],
+        "the writes ended with {kinds:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn delayed_copy_of_a_catalog_change_has_no_effect_after_many_other_requests() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        create_indexes(cluster).await?;
+        let coordinator = find_coordinator(cluster)?;
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| !node.is_coordinator())
+            .context("the cluster has four nodes")?;
+        let (from, to) = ([coordinator.process.machine], [gateway.process.machine]);
+        let fault = LinkFault::Lose(1.0);
+        (cluster.network).add_selective_fault(&from, &to, Some("Reply"), fault, 6 * SECOND);
+        let resolve_alias = async || {
+            let lookup = coordinator.call_node(|node| async move { node.find_index(ALIAS).await });
+            anyhow::Ok(lookup.await.context("the node is running")??.definition)
+        };
+        let send_later_changes = async {
+            sleep(SECOND).await;
+            ensure!(resolve_alias().await?.name == "old");
+            move_alias(&coordinator, "new").await?;
+            let updates = (0..1100).map(|_| {
+                coordinator.call_node(|node| async move {
+                    let update = SettingsUpdate::parse_body(br#"{"gc_deletes":null}"#)?;
+                    node.update_settings("old", &update).await
+                })
+            });
+            for result in futures::future::join_all(updates).await {
+                result.context("the node is running")??;
+            }
+            Ok(())
+        };
+        futures::join!(move_alias(&gateway, "old"), send_later_changes).1?;
+        ensure!(
+            resolve_alias().await?.name == "new",
+            "wrong answer: the first change was applied twice"
+        );
         Ok(())
     });
 }

@@ -1,7 +1,5 @@
 //! Writes whose transfer to the owners takes seconds.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -139,28 +137,41 @@ fn write_commits_although_its_transfer_exceeds_the_prepare_age_limit() {
 fn slow_write_commits_beside_a_stream_of_new_fields() {
     run_directed(2, TOPOLOGY, async |fixture| {
         create_index_behind_slow_link(fixture, 20 * SECOND).await?;
-        let add_fields = async {
-            for number in 0..30 {
-                let change = CatalogChange::MergeMappings {
-                    index_names: vec!["large".to_owned()],
-                    mappings_json:
-                        json!({"properties": {format!("field{number}"): {"type": "long"}}})
-                            .to_string(),
-                };
-                let update = (fixture.choose_other_node())
-                    .call_node(|node| async move { node.change_catalog(change).await });
-                update.await.context("the node is running")??;
-                sleep(SECOND / 5).await;
-            }
-            anyhow::bail!("the write has not committed beside the new fields")
-        };
-        let row_count = [18, 60][fixture.seed as usize];
-        tokio::select! {
-            biased;
-            result = write_large_rows(fixture, row_count) => result,
-            result = add_fields => result,
-        }
+        write_beside_new_fields(fixture, [18, 60][fixture.seed as usize]).await
     });
+}
+
+#[test]
+fn small_write_commits_on_a_slow_link_beside_a_stream_of_new_fields() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        create_large_index(fixture).await?;
+        let (from, to) = ([fixture.owner.process.machine], &fixture.other_machines);
+        let fault = LinkFault::LimitWriteBandwidth(3e5);
+        (fixture.workload.cluster.network).add_fault(&from, to, fault, 20 * SECOND);
+        write_beside_new_fields(fixture, 1).await
+    });
+}
+
+async fn write_beside_new_fields(fixture: &Fixture, row_count: usize) -> Result<()> {
+    let add_fields = async {
+        for number in 0..30 {
+            let change = CatalogChange::MergeMappings {
+                index_names: vec!["large".to_owned()],
+                mappings_json: json!({"properties": {format!("field{number}"): {"type": "long"}}})
+                    .to_string(),
+            };
+            let update = (fixture.choose_other_node())
+                .call_node(|node| async move { node.change_catalog(change).await });
+            update.await.context("the node is running")??;
+            sleep(SECOND / 5).await;
+        }
+        anyhow::bail!("the write has not committed beside the new fields")
+    };
+    tokio::select! {
+        biased;
+        result = write_large_rows(fixture, row_count) => result,
+        result = add_fields => result,
+    }
 }
 
 #[test]
@@ -340,9 +351,7 @@ fn staged_writes_stay_atomic_across_lost_messages_and_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a write is not staged again after an abort")]
-fn known_issue_slow_write_is_refused_if_its_owner_changes_after_the_transfer() {
-    let is_refused = AtomicBool::new(false);
+fn large_write_is_staged_again_if_its_owner_changes_after_the_transfer() {
     run_directed(1, TOPOLOGY, async |fixture| {
         let (owner, gateway) = create_single_shard_index(fixture).await?;
         let cluster = &fixture.workload.cluster;
@@ -361,11 +370,10 @@ fn known_issue_slow_write_is_refused_if_its_owner_changes_after_the_transfer() {
         };
         let error_kinds =
             futures::join!(send_concurrent_writes(fixture, gateway, 1), kill_owner).0?;
-        is_refused.store(error_kinds == [Some(ErrorKind::Unavailable)], Relaxed);
+        ensure!(
+            error_kinds == [None],
+            "the write failed with {error_kinds:?}"
+        );
         Ok(())
     });
-    assert!(
-        !is_refused.into_inner(),
-        "known issue: a write is not staged again after an abort"
-    );
 }
