@@ -10,4 +10,5 @@
 
 **Cost.** No format change. The checksums take 1/256 of the size of sources and vectors in memory, and opening such a file takes one more pass (not timed).
 
-**What remains.** Such a scan misses a change between the verification of a vector and its scoring: `known_issue_scan_uses_a_payload_that_changes_after_its_verification`. Not tried: copying each vector into a buffer.
+**Second fix.** Such a scan missed a change between the verification of a vector and its scoring. It now copies the blocks of each vector that it needs, verifies
+the copy and scores that. The test is `scanned_payload_does_not_change_after_its_verification`. This costs one copy per vector of a file without a copy in memory (not timed).

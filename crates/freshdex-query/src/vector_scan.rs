@@ -55,16 +55,19 @@ pub(crate) fn score_rows(
     let mut vectors = index
         .scan_vectors()
         .filter(|(position, _)| is_dense || is_match(position.get_entry()));
-    let mut batch = Vec::with_capacity(BATCH_ROW_COUNT);
-    let mut candidates = Vec::with_capacity(BATCH_ROW_COUNT);
+    let mut copy_buffer = Vec::new();
     let mut min_score = None;
     let mut next_pruned_index = 0;
     for batch_index in 0.. {
-        batch.extend(vectors.by_ref().take(BATCH_ROW_COUNT));
+        let mut batch = Vec::with_capacity(BATCH_ROW_COUNT);
+        for vector in vectors.by_ref().take(BATCH_ROW_COUNT) {
+            batch.push(vector);
+        }
         if batch.is_empty() {
             break;
         }
         budget.charge_work(estimate_nanos(batch.len()))?;
+        index.replace_with_verified_copies(&mut batch, &mut copy_buffer)?;
         if let Some(min_score) = min_score.filter(|_| batch_index >= next_pruned_index) {
             scorer.prune_vectors(&mut batch, min_score);
             if batch.len() > BATCH_ROW_COUNT / 2 {
@@ -75,12 +78,12 @@ pub(crate) fn score_rows(
             .drain(..)
             .map(|(position, vector)| (position.get_entry(), vector));
         let matches = entries.filter(|(entry, _)| is_match(*entry));
+        let mut candidates = Vec::with_capacity(BATCH_ROW_COUNT);
         candidates.extend(matches.inspect(|(entry, _)| liveness.prefetch_row(entry.row_id)));
         candidates.retain(|&(entry, _)| liveness.is_live(entry));
         scorer.score_vectors(&candidates, |entry, score| {
             min_score = visit(entry.row_id, score)
         });
-        candidates.clear();
     }
     Ok(())
 }

@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -43,16 +44,26 @@ impl BlockChecksums {
     fn verify_blocks(&self, group_index: usize, mut mask: u64) -> Result<()> {
         while mask != 0 {
             let index = group_index * GROUP_BLOCK_COUNT + mask.trailing_zeros() as usize;
-            let range = index * BLOCK_BYTES..self.content.len().min((index + 1) * BLOCK_BYTES);
-            if compute_checksum(&self.content[range]) != self.checksums[index] {
-                return Err(self.corruption.record_corruption(Error::internal(format!(
-                    "the local copy of file {} is corrupt: the checksum of block {index} is wrong",
-                    self.file_name
-                ))));
-            }
+            self.verify_block(index, self.get_blocks(index..index + 1))?;
             mask &= mask - 1;
         }
         Ok(())
+    }
+
+    fn get_blocks(&self, indexes: Range<usize>) -> &[u8] {
+        &self.content
+            [indexes.start * BLOCK_BYTES..self.content.len().min(indexes.end * BLOCK_BYTES)]
+    }
+
+    /// Compares `block` with the checksum of block `index`, and records a mismatch.
+    fn verify_block(&self, index: usize, block: &[u8]) -> Result<()> {
+        if compute_checksum(block) == self.checksums[index] {
+            return Ok(());
+        }
+        Err(self.corruption.record_corruption(Error::internal(format!(
+            "the local copy of file {} is corrupt: the checksum of block {index} is wrong",
+            self.file_name
+        ))))
     }
 }
 
@@ -150,6 +161,27 @@ impl BlockVerifier {
             (file.list_blocks(bytes))
                 .all(|(group_index, bit)| file.verify_blocks(group_index, bit).is_ok())
         })
+    }
+
+    /// Appends the blocks of `bytes` to `buffer`, verifies that copy, and returns the range of `bytes` in `buffer`. Returns
+    /// `None` if the file needs no verification.
+    #[inline]
+    pub fn append_verified_copy(
+        &self,
+        bytes: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Option<Result<Range<usize>>> {
+        let file = self
+            .get_required_checksums()
+            .filter(|_| !bytes.is_empty())?;
+        let offset = bytes.as_ptr().addr() - file.content.as_ptr().addr();
+        let indexes = offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES);
+        let blocks_start = buffer.len();
+        buffer.extend_from_slice(file.get_blocks(indexes.clone()));
+        let mut blocks = indexes.zip(buffer[blocks_start..].chunks(BLOCK_BYTES));
+        let result = blocks.try_for_each(|(index, block)| file.verify_block(index, block));
+        let start = blocks_start + offset % BLOCK_BYTES;
+        Some(result.map(|()| start..start + bytes.len()))
     }
 
     #[inline(always)]

@@ -324,15 +324,28 @@ impl<'a> VectorIndex<'a> {
     }
 
     /// Iterates over all stored vectors in file order, including those that are not live in this snapshot.
+    /// They are unverified until [`Self::replace_with_verified_copies`].
     pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryPosition<'a>, &'a [u8])> + use<'a> {
-        let index = *self;
-        self.vectors.scan_payloads().inspect(move |(position, _)| {
-            if !position.is_intact() {
-                index
-                    .snapshot
-                    .record_corrupt_entry(index.vectors_family, position.get_entry());
+        self.vectors.scan_payloads()
+    }
+
+    /// Replaces each of `vectors` that is in a file on the disk with a copy in `buffer`, which cannot change after its verification.
+    pub fn replace_with_verified_copies<'b>(
+        &self,
+        vectors: &mut [(EntryPosition<'a>, &'b [u8])],
+        buffer: &'b mut Vec<u8>,
+    ) -> Result<()> {
+        buffer.clear();
+        let mut ranges = Vec::new();
+        for (index, (position, _)) in vectors.iter().enumerate() {
+            if let Some(range) = position.append_verified_payload(buffer) {
+                ranges.push((index, range?));
             }
-        })
+        }
+        for (index, range) in ranges {
+            vectors[index].1 = &buffer[range];
+        }
+        Ok(())
     }
 }
 

@@ -50,14 +50,14 @@ impl EntryPosition<'_> {
         self.source.get_entry(self.ordinal)
     }
 
-    /// Returns false if the payload has changed in its file.
+    /// If the payload is in a file on the disk, appends a copy to `buffer` and returns its range. Fails if that is altered.
     #[inline]
-    pub(crate) fn is_intact(self) -> bool {
-        (self.source.get_uncopied_segment()).is_none_or(|segment| {
-            segment
-                .get_verified_payload(self.ordinal, VerifiedPart::Content)
-                .is_some()
-        })
+    pub(crate) fn append_verified_payload(
+        self,
+        buffer: &mut Vec<u8>,
+    ) -> Option<freshdex_core::Result<Range<usize>>> {
+        let segment = self.source.get_uncopied_segment()?;
+        segment.append_verified_payload(self.ordinal, buffer)
     }
 }
 

@@ -188,6 +188,21 @@ impl StoredSegment {
         .then_some(payload)
     }
 
+    /// Calls [`BlockVerifier::append_verified_copy`] for a payload as stored.
+    pub fn append_verified_payload(
+        &self,
+        ordinal: u32,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Result<Range<usize>>> {
+        let index = ordinal as usize;
+        self.verifier.verify_lazily(|| {
+            self.entries
+                .get_row_bytes(index.saturating_sub(1)..index + 1)
+        });
+        self.verifier
+            .append_verified_copy(self.get_payload(ordinal), buffer)
+    }
+
     /// Decodes a verified `payload` into `arena`, where the disk cannot alter it. Returns `None` if it has changed meanwhile.
     #[inline]
     pub fn copy_payload<'a>(&self, payload: &'a [u8], arena: &'a Bump) -> Option<&'a [u8]> {

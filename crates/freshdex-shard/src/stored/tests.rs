@@ -72,7 +72,13 @@ fn flipped_bits_that_cancel_in_the_stored_checksum_are_detected() {
     file.write_all_at(ALTERED_PAYLOAD, 0).unwrap();
     assert_eq!(sources.read_payload(VERSION, &Bump::new()), None);
     assert!(!sources.has_intact_payload(VERSION));
-    assert!(!sources.scan_payloads().next().unwrap().0.is_intact());
+    let (position, _) = sources.scan_payloads().next().unwrap();
+    assert!(
+        position
+            .append_verified_payload(&mut Vec::new())
+            .unwrap()
+            .is_err()
+    );
     assert!(corruption.check_corruption().is_err());
 }
 
@@ -108,17 +114,14 @@ fn read_during_the_release_of_a_copy_fails_only_if_the_file_is_altered() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_scan_uses_a_payload_that_changes_after_its_verification() {
+fn scanned_payload_does_not_change_after_its_verification() {
     let (fixture, file) = open_segment(false);
-    let result = run_verified_read(|| {
-        let (position, payload) = fixture.sources.scan_payloads().next().unwrap();
-        assert!(position.is_intact());
-        file.write_all_at(ALTERED_PAYLOAD, 0).unwrap();
-        payload == PAYLOAD
-    });
-    assert!(
-        result.unwrap_or(true),
-        "known issue: the scan has used altered bytes"
-    );
+    let (position, _) = fixture.sources.scan_payloads().next().unwrap();
+    let mut buffer = vec![0; 3];
+    let range = position
+        .append_verified_payload(&mut buffer)
+        .unwrap()
+        .unwrap();
+    file.write_all_at(ALTERED_PAYLOAD, 0).unwrap();
+    assert_eq!(&buffer[range], PAYLOAD);
 }

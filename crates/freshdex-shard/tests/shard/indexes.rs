@@ -247,8 +247,12 @@ fn verify_vector_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedV
         vectors.push((entries[position].row_id, vector))
     });
     assert_eq!(vectors, expected);
-    let scanned_vectors = index
-        .scan_vectors()
+    let (mut scanned_vectors, mut copy_buffer) = (index.scan_vectors().collect_vec(), Vec::new());
+    index
+        .replace_with_verified_copies(&mut scanned_vectors, &mut copy_buffer)
+        .unwrap();
+    let scanned_vectors = scanned_vectors
+        .into_iter()
         .map(|(position, vector)| (position.get_entry(), vector))
         .filter(|(entry, _)| index.get_liveness().is_live(*entry));
     assert_eq!(
