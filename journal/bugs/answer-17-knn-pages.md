@@ -30,8 +30,20 @@ request with `size` below `k` can be a first page, so that would remove approxim
 others or 50,000 rows have evicted is searched again.
 
 **Third fix.** The pages tester found that any new field emptied the cache, whose key had the schema version. A clause names its fields by id, so
-the key does not need it; the test of three nodes now adds a field. A filter with an unrounded `now` also misses the cache. That belongs to the
-remainder: each page has another filter, and cached candidates could violate it. `known_issue_knn_pages_with_now_differ_across_a_merge` shows it.
+the key does not need it; the test of three nodes now adds a field.
+
+**Fourth fix.** A filter with an unrounded `now` differs on each page, and missed the cache. The key now has the rows that a filter on a date matches,
+instead of its values. Each such paged or combined search therefore evaluates its whole filter once more (not timed). The test is
+`knn_pages_with_now_agree_across_a_merge_while_the_same_rows_match`.
+
+**Why the remainder gets no error.** A later page names nothing of its first one. Let client A read its first page before the merge and the loss
+of the cache, and client B after both. Their requests for the second page are the same bytes, and find the same state. A needs the old candidates
+or an error, and B the new ones. Two partial rules were considered and not built:
+
+| Rule | Why it is worse |
+|---|---|
+| Fail a later page without cached candidates | It refuses a valid query that starts at `from`, and still answers A wrongly once B has filled the cache |
+| Search paged clauses exactly in a small index | The pages would always disagree with the same clause in one response wherever that misses a neighbor |
 
 **A flaky test.** The tests took their "untrained" answers while merges ran. On a busy machine the periodic flush and the training came first, which
 a delay of 16 s reproduced. They now pause merges until the forced one.

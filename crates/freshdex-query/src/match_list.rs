@@ -31,6 +31,13 @@ pub struct MatchList {
     blocks: VecDeque<(u32, u64)>,
 }
 
+impl MatchList {
+    /// Returns the blocks that have a match, with their masks.
+    pub fn get_blocks(&self) -> &VecDeque<(u32, u64)> {
+        &self.blocks
+    }
+}
+
 impl Iterator for MatchList {
     type Item = RowId;
 

@@ -28,7 +28,7 @@ use freshdex_shard::{Priority, Snapshot};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
-use self::ranked_results::hash_clause;
+use self::ranked_results::CachedClause;
 use super::ReplicaHost;
 use super::read_request::{ReadReply, ReadRequest, ShardRead};
 use crate::catalog::ShardKey;
@@ -49,7 +49,7 @@ struct PinnedRead {
     timestamp: Timestamp,
     result_limit_bytes: Option<u64>,
     /// Is set if the results are the candidates of a `knn` clause, which are cached.
-    clause_hash: Option<u128>,
+    cached_clause: Option<CachedClause>,
     read: ShardRead,
     snapshots: Vec<Snapshot>,
     has_pin: bool,
@@ -90,7 +90,7 @@ impl ReplicaHost {
             }
             Ok(snapshot)
         };
-        let snapshots = shard_ids
+        let snapshots: Vec<Snapshot> = shard_ids
             .into_iter()
             .map(get_snapshot)
             .collect::<Result<_>>()?;
@@ -99,7 +99,10 @@ impl ReplicaHost {
             index_id,
             timestamp,
             result_limit_bytes,
-            clause_hash: hash_clause(&read).filter(|_| pin_id.is_none()),
+            cached_clause: snapshots
+                .first()
+                .filter(|_| pin_id.is_none())
+                .and_then(|snapshot| CachedClause::from_read(&read, snapshot.get_schema())),
             read,
             snapshots,
             has_pin: pin_id.is_some(),
@@ -301,7 +304,7 @@ impl PinnedRead {
         let mut results = self.finished_results.lock();
         budget.charge_memory(results.iter().map(ShardResult::estimate_memory_bytes).sum())?;
         for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
-            if let Some(result) = self.find_candidates(shard_id, snapshot) {
+            if let Some(result) = self.find_candidates(shard_id, snapshot, budget)? {
                 results.push(result);
                 continue;
             }

@@ -419,26 +419,29 @@ async fn pages_in_the_default_order_are_the_same_after_a_flush_and_a_purge() -> 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a filter with `now` misses the cached candidates")]
-async fn known_issue_knn_pages_with_now_differ_across_a_merge() {
-    let shop = Shop::create_with_paused_merges(1).await.unwrap();
-    let create_row = |key| json!({"embedding": create_vector(key), "published": "2001-01-01"});
+async fn knn_pages_with_now_agree_across_a_merge_while_the_same_rows_match() -> Result<()> {
+    let shop = Shop::create_with_paused_merges(1).await?;
+    let dates = ["2001-01-01", "2002-01-01", "2200-01-01"];
+    let create_row =
+        |key: usize| json!({"embedding": create_vector(key), "published": dates[key % 3]});
     let mapping = json!({"properties": {"published": {"type": "date"}}});
     shop.client
         .send_request(Method::PUT, "/shop/_mapping", mapping)
-        .await
-        .unwrap();
-    shop.write_rows(0..20_000, create_row).await.unwrap();
-    let list_pages = || {
-        let filter = json!({"range": {"published": {"lte": "now"}}});
+        .await?;
+    shop.write_rows(0..20_000, create_row).await?;
+    let list_pages = |limit: &str| {
+        let filter = json!({"bool": {"must_not": {"range": {"published": {"gt": limit}}}}});
         let query = json!({"knn": {"embedding": {"filter": filter}}});
-        let body = json!({"query": query, "from": 5, "size": 5, "_source": false});
+        let body = json!({"query": query, "from": 5, "size": 5, "_source": ["published"]});
         shop.list_neighbors("/shop/_search", body)
     };
-    let expected = list_pages().await.unwrap();
-    assert!(shop.merge_and_wait_for_training().await.unwrap());
-    assert!(
-        list_pages().await.unwrap() == expected,
-        "known issue: a filter with `now` misses the cached candidates"
-    );
+    let expected = list_pages("now").await?;
+    assert!(shop.merge_and_wait_for_training().await?);
+    assert!(list_pages("now").await? == expected);
+    for page in list_pages(dates[0]).await? {
+        for index in 0..5 {
+            assert_eq!(page["hits"][index]["_source"]["published"], dates[0]);
+        }
+    }
+    Ok(())
 }
