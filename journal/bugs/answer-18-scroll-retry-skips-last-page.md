@@ -6,9 +6,10 @@ Found by the clients tester: of 15 rows in pages of 10, a client that lost the s
 
 **Fix.** If the client disconnects while the page is being read, as at its timeout, the read is abandoned and the repetition gets that page.
 
-**Second fix.** A client with persistent connections replaces the one on which it has lost a response. If the first id returned hits on a reused
+**Second fix.** A client with persistent connections replaces the one on which it has lost a response. If the first id returned the second page on a reused
 connection and then comes on a new one, a 404 replaces the empty page. This needs cluster version 3. The cost is that a client that keeps the
-first id, and happens to reconnect before its last request, gets that 404 after all its rows.
+first id gets that 404 after all its rows, if the scroll has exactly two pages and it reconnects before its last request. Up to there it has sent
+exactly what an official client sends that repeats its request, so only one of them can be served, and an error is better than missing rows.
 
 **What remains** is a loss without that sign: the lost response was the first of its connection, or the repetition uses an open one, as behind a
 pooling proxy. No fix is possible. The server then sees exactly the same bytes and connections from a client that repeats and from one that keeps

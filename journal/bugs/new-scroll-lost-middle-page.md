@@ -1,10 +1,21 @@
-# A client that keeps the first scroll id misses a lost middle page (open)
+# A client that keeps the first scroll id misses a lost page (open)
 
 **Found by** the scrolls tester: the response with page 6 was lost with its connection, and the client ended with 90 of 100 rows and no error, as on `dd3df4c`.
 
-**Cause.** The first id always advances. The [404 after a reconnect](answer-18-scroll-retry-skips-last-page.md) is cancelled by the next request on a reused connection.
+**Cause.** The first id always advances.
 
-**Why it stays.** Keeping `has_reconnected` would report the loss. It would also fail every complete scroll of such a client whose connection is ever
-replaced, as by a proxy's limit of requests per connection. The node cannot distinguish the two. That change was not made, and the docs now state the limit.
+**No fix is possible.** `dd3df4c` promises that the first id "always returns the next page", and documents this loss. Compare two clients that keep it:
+
+| Client | Page 6 | Then | Needs |
+|---|---|---|---|
+| A | A proxy reads the response and drops it | The first id, on a new connection | Page 6, or an error |
+| B | Reads it, and the proxy replaces its connection | The first id, on a new connection | Page 7, and at last an empty page |
+
+The node sees the same bytes and connections from both, so it keeps the promise to B. The scroll helpers of `opensearch-py`, which pgsync uses, and of
+`opensearch-js` send the id of the last response, and are not affected. The other documented connectors are sinks.
+
+**A regression that this showed.** The [404 after a reconnect](answer-18-scroll-retry-skips-last-page.md) broke that promise if B reconnected before
+its last request. A client that has used the first id for two pages is known to keep it, so it now gets its empty page. The cost is that A's loss
+of the last page is silent again, as on `dd3df4c`. The test is `client_that_keeps_the_first_id_gets_every_page_across_a_reconnect`.
 
 **Test.** `test_reconnect_reports_a_lost_middle_page`.

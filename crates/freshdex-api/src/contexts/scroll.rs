@@ -1,8 +1,8 @@
 //! Scrolls. The id of a scroll names a page, so a repeated request gets the same hits and does not skip any.
 //!
 //! OpenSearch's id never changes, and some clients keep sending the first one. That id therefore always means the next
-//! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. After the last
-//! page no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
+//! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. If that was the
+//! last page, no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -80,7 +80,7 @@ pub struct ScrollContext {
     has_repeated_first_id: bool,
     /// The latest one.
     first_id_request: Option<FirstIdRequest>,
-    /// Whether the first id has only come on new connections since it returned hits on a reused one.
+    /// Whether the first id has only come on new connections since it returned its own page on a reused one.
     has_reconnected: bool,
 }
 
@@ -149,7 +149,9 @@ impl ScrollContext {
             error.status = StatusCode::CONFLICT;
             return Err(error);
         }
+        // Beyond the page that the first id names, the client keeps that id, and must get the empty page on any connection.
         let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
+            && self.page_number == id.page_number
             && self.returned_hit_count > Some(0);
         self.has_reconnected =
             !request.is_connection_reused && (self.has_reconnected || has_lost_connection);

@@ -134,7 +134,7 @@ async fn read_next_page(
     let id = page_request.id;
     let process_id = id.context_id.process_id;
     let is_idempotent = service.get_cluster_version() >= ClusterVersion::V3;
-    let mut pending_call = (!is_idempotent).then_some(Call::ReadScroll(page_request));
+    let mut pending_call = None;
     let deadline = Instant::now() + HOLDER_RETURN_TIMEOUT;
     // An absent process may still receive an earlier request of the client, which then moves the scroll before this one.
     let mut was_holder_absent = !service.list_process_ids().contains(&process_id);
@@ -143,14 +143,15 @@ async fn read_next_page(
         let attempt = async {
             let call = match pending_call.take() {
                 Some(call) => call,
-                None => create_next_page_call(request, page_request).await?,
+                None if is_idempotent => create_next_page_call(request, page_request).await?,
+                None => create_probed_call(request, page_request).await?,
             };
             call_process(request.api, process_id, pending_call.insert(call).clone()).await
         };
         match attempt.await {
             Err(error)
                 if error.status == StatusCode::SERVICE_UNAVAILABLE
-                    && is_idempotent
+                    && (is_idempotent || pending_call.is_none())
                     && Instant::now() < deadline =>
             {
                 was_holder_absent = true;
@@ -189,6 +190,20 @@ async fn create_next_page_call(
         is_connection_reused: request.is_connection_reused,
     };
     Ok(Call::ReadNextPage(page_request, origin))
+}
+
+/// Like [`create_next_page_call`], below cluster version 3. It waits for the refusal of a page that no scroll has.
+async fn create_probed_call(
+    request: &Request<'_>,
+    page_request: PageRequest,
+) -> Result<Call, ApiError> {
+    let process_id = page_request.id.context_id.process_id;
+    if process_id != request.api.service.get_process_id() {
+        let mut probe = page_request;
+        probe.id.page_number = u64::MAX;
+        call_process(request.api, process_id, Call::ReadScroll(probe)).await?;
+    }
+    Ok(Call::ReadScroll(page_request))
 }
 
 /// Returns whether the client can miss a page after `response`, if an unanswered call has moved the scroll.

@@ -20,10 +20,11 @@ use crate::mock_service::{MockService, create_document};
 
 const HANG_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Has the rows `a` and `b`. A page waits like a write.
+/// A page waits like a write.
 #[derive(Clone)]
 struct MockScroll {
     service: Arc<MockService>,
+    keys: &'static [&'static str],
     position: usize,
 }
 
@@ -45,7 +46,7 @@ impl PinnedIndex for MockScroll {
 #[async_trait]
 impl Scroll for MockScroll {
     fn get_match_count(&self) -> u64 {
-        2
+        self.keys.len() as u64
     }
 
     async fn read_page(&mut self, hit_limit: u32, _: u64) -> Result<Vec<Hit>> {
@@ -55,7 +56,7 @@ impl Scroll for MockScroll {
             score: None,
             sort_values: Vec::new(),
         };
-        let keys = ["a", "b"].into_iter().skip(self.position);
+        let keys = self.keys.iter().copied().skip(self.position);
         Ok(keys.take(hit_limit as usize).map(create_hit).collect())
     }
 
@@ -66,6 +67,10 @@ impl Scroll for MockScroll {
 
 /// Returns a server that has one connection at a time, and the request line for the page with `b`.
 async fn open_scroll() -> (TestServer, String) {
+    open_scroll_with_keys(&["a", "b"]).await
+}
+
+async fn open_scroll_with_keys(keys: &'static [&'static str]) -> (TestServer, String) {
     let server = TestServer::start_with(ApiArgs {
         max_connections: 1,
         ..ApiArgs::default()
@@ -74,6 +79,7 @@ async fn open_scroll() -> (TestServer, String) {
     let service = server.service.clone();
     server.lock_state().pinned_index = Some(Arc::new(MockScroll {
         service,
+        keys,
         position: 0,
     }));
     let response = server
@@ -183,6 +189,10 @@ fn encode_page_reply(page_number: u64) -> Result<bytes::Bytes> {
         .into())
 }
 
+fn encode_probe_reply() -> Result<bytes::Bytes> {
+    Ok(postcard::to_stdvec(&(400u16, "{}")).unwrap().into())
+}
+
 fn encode_id_reply() -> Result<bytes::Bytes> {
     Ok(postcard::to_stdvec(&(200u16, "1")).unwrap().into())
 }
@@ -239,13 +249,12 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
     ] {
         let error = freshdex_core::Error::unavailable("the node does not answer");
         server.lock_state().cluster_version = Some(cluster_version);
-        server.lock_state().call_replies = [Err(error), encode_page_reply(page_number)].into();
-        if cluster_version >= ClusterVersion::V3 {
-            server
-                .lock_state()
-                .call_replies
-                .push_front(encode_id_reply());
-        }
+        let first_reply = match cluster_version >= ClusterVersion::V3 {
+            true => encode_id_reply(),
+            false => encode_probe_reply(),
+        };
+        server.lock_state().call_replies =
+            [first_reply, Err(error), encode_page_reply(page_number)].into();
         let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
         response.expect_json(expected_status);
     }
@@ -355,20 +364,28 @@ async fn forwarded_refusal_has_retry_after() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the first call already moves the scroll")]
-async fn known_issue_first_scroll_id_reaches_a_paused_node_until_the_upgrade_is_complete() {
+async fn first_scroll_id_is_forwarded_only_to_an_answering_node_during_an_upgrade() {
     let server = TestServer::start().await;
     server.lock_state().knows_other_process = true;
     server.lock_state().cluster_version = Some(ClusterVersion::V2);
-    // A paused node runs the first call after the client's timeout, so only the second may read a page.
-    server.lock_state().call_replies = [encode_page_reply(1), encode_page_reply(1)].into();
-    server
-        .send_request(FORWARDED_REQUEST_LINE, "")
-        .await
-        .expect_json(200);
-    let unused_reply_count = server.lock_state().call_replies.len();
-    assert_eq!(
-        unused_reply_count, 0,
-        "known issue: the first call already moves the scroll"
-    );
+    // A call without an effect can be repeated.
+    let error = freshdex_core::Error::unavailable("the node does not answer");
+    server.lock_state().call_replies =
+        [Err(error), encode_probe_reply(), encode_page_reply(1)].into();
+    let response = server.send_request(FORWARDED_REQUEST_LINE, "").await;
+    assert_eq!(response.expect_json(200)["_scroll_id"], "1:7:2");
+}
+
+#[tokio::test]
+async fn client_that_keeps_the_first_id_gets_every_page_across_a_reconnect() {
+    for cluster_version in [ClusterVersion::V2, ClusterVersion::V3] {
+        let (server, request_line) = open_scroll_with_keys(&["a", "b", "c"]).await;
+        server.lock_state().cluster_version = Some(cluster_version);
+        let request = format!("{request_line} HTTP/1.1\r\nHost: localhost\r\n");
+        let text = format!("{request}\r\n{request}Connection: close\r\n\r\n");
+        let responses = read_until_closed(send_text(&server, &text).await).await;
+        assert!(responses.contains(r#""_id":"b""#) && responses.contains(r#""_id":"c""#));
+        let response = server.send_request(&request_line, "").await;
+        assert_eq!(response.expect_json(200)["hits"]["hits"][0], Value::Null);
+    }
 }
