@@ -25,6 +25,7 @@ use crate::route::Endpoint;
 use crate::search::parse_optional_object;
 
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_OPENING_ATTEMPT_COUNT: usize = 3;
 
 fn parse_keep_alive(
     name: &str,
@@ -69,7 +70,20 @@ fn read_members<'a, const COUNT: usize>(
     Ok(members)
 }
 
+/// The client has no id before the first page, so a snapshot that is lost until then is replaced.
 pub async fn open_scroll(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    for _ in 0..MAX_OPENING_ATTEMPT_COUNT {
+        match read_first_page(request).await {
+            Err(error) if error.error_type == "search_context_missing_exception" => {}
+            result => return result,
+        }
+    }
+    let message =
+        format!("the scroll has lost {MAX_OPENING_ATTEMPT_COUNT} snapshots before its first page");
+    Err(Error::unavailable(message).into())
+}
+
+async fn read_first_page(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let api = request.api;
     let keep_alive = parse_keep_alive("scroll", request.parameters.find_value("scroll"))?;
     let index = request.find_cached_index().await?;

@@ -1,6 +1,7 @@
 //! Scrolls and changes by query on a mock snapshot.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -387,5 +388,46 @@ async fn client_that_keeps_the_first_id_gets_every_page_across_a_reconnect() {
         assert!(responses.contains(r#""_id":"b""#) && responses.contains(r#""_id":"c""#));
         let response = server.send_request(&request_line, "").await;
         assert_eq!(response.expect_json(200)["hits"]["hits"][0], Value::Null);
+    }
+}
+
+/// Loses its first `loss_count` snapshots.
+struct LosingIndex {
+    loss_count: AtomicI32,
+    index: Arc<dyn PinnedIndex>,
+}
+
+#[async_trait]
+impl PinnedIndex for LosingIndex {
+    async fn search(&self, request: SearchRequest) -> Result<SearchResponse> {
+        self.index.search(request).await
+    }
+
+    async fn delay_drains(&self) -> Result<()> {
+        self.index.delay_drains().await
+    }
+
+    async fn open_scroll(
+        self: Arc<Self>,
+        request: SearchRequest,
+        is_ordered: bool,
+    ) -> Result<Box<dyn Scroll>> {
+        if self.loss_count.fetch_sub(1, Relaxed) > 0 {
+            let kind = freshdex_core::ErrorKind::SnapshotLost;
+            return Err(freshdex_core::Error::new(kind, "a holder has left"));
+        }
+        self.index.clone().open_scroll(request, is_ordered).await
+    }
+}
+
+#[tokio::test]
+async fn scroll_whose_snapshot_is_lost_before_its_first_page_opens_another() {
+    for (loss_count, expected_status) in [(1, 200), (i32::MAX, 503)] {
+        let (server, _) = open_scroll().await;
+        let index = server.lock_state().pinned_index.take().unwrap();
+        let loss_count = loss_count.into();
+        server.lock_state().pinned_index = Some(Arc::new(LosingIndex { loss_count, index }));
+        let response = server.send_request("GET /shop/_search?scroll=1m", "").await;
+        response.expect_json(expected_status);
     }
 }
