@@ -12,5 +12,8 @@ The first version looked at the page header before reading it, and the mutation 
 
 **Cost.** Import reads the first page of each string column twice.
 
-**What remains (open).** The patches tester found that long strings without a dictionary still take about 1 GiB, if a delta encoding or a million short strings hide their size.
-The footer does not show it, and the reader's batch size is fixed. No fix was tried. `test_import_memory_does_not_follow_delta_encoded_strings` shows it.
+**Second fix.** The patches tester found that long strings without a dictionary still took about 1 GiB, if a delta encoding or a million short strings hide their size.
+The footer does not show it, and the reader's batch size is fixed. Import now decodes strings and lists 16 rows at a time, and joins those parts until a batch has its row count or 16 MiB.
+The tester's two files now take 84 and 68 MiB. `check_strings_without_dictionary` took 1,071 MiB before.
+
+**Its cost.** `--print-mapping` of 10 million short strings took 1.6-1.7 s of CPU instead of 1.1-1.2 s, in two runs of the development profile on a loaded machine.

@@ -33,6 +33,14 @@ def check_repeated_strings(binary: str, path: Path) -> None:
     check_command([binary, "import", "--print-mapping", "repeated", str(path)])
 
 
+def check_strings_without_dictionary(binary: str, path: Path) -> None:
+    long_chunks = [pa.array(["x" * (256 << 10)])] * 3072
+    for encoding, chunks in [("DELTA_BYTE_ARRAY", long_chunks), ("PLAIN", [*long_chunks, pa.array(["y"] * 1_000_000)])]:
+        table = pa.table({"description": pa.chunked_array(chunks)})
+        pq.write_table(table, path, compression="zstd", use_dictionary=False, column_encoding=encoding)
+        check_command([binary, "import", "--print-mapping", "repeated", str(path)])
+
+
 def check_sparse_fields(binary: str, url: str, path: Path) -> None:
     field_count, row_count = 999, 80_000
     properties = {f"f{number}": {"type": "long"} for number in range(field_count)}
@@ -54,6 +62,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         check_repeated_strings(options.binary, Path(directory, "repeated.parquet"))
+        check_strings_without_dictionary(options.binary, Path(directory, "long.parquet"))
         check_sparse_fields(options.binary, options.url, Path(directory, "sparse.parquet"))
 
 

@@ -4,6 +4,10 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::Result;
+use arrow_array::RecordBatch;
+use arrow_schema::ArrowError;
+use arrow_select::concat::concat_batches;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type as PhysicalType;
 use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
@@ -14,6 +18,56 @@ use super::input::CHUNK_BYTES;
 const MAX_BATCH_ROW_COUNT: i64 = 2048;
 /// Bounds a batch in which every value is the longest of its dictionary.
 const MAX_DECODED_BYTES: i64 = 16 << 20;
+
+/// A footer shows neither a run of long values nor what a delta encoding expands to, so a batch is decoded in such parts.
+const MAX_PART_ROW_COUNT: usize = 16;
+
+/// Ends a batch early once its decoded size reaches [`MAX_DECODED_BYTES`].
+pub struct BoundedBatchReader {
+    parts: ParquetRecordBatchReader,
+    max_part_count: usize,
+}
+
+impl BoundedBatchReader {
+    /// `has_variable_size` means that a selected column holds strings or lists.
+    pub fn new(
+        builder: ParquetRecordBatchReaderBuilder<File>,
+        max_row_count: usize,
+        has_variable_size: bool,
+    ) -> Result<Self> {
+        let part_row_count = match has_variable_size {
+            true => max_row_count.min(MAX_PART_ROW_COUNT),
+            false => max_row_count,
+        };
+        Ok(Self {
+            parts: builder.with_batch_size(part_row_count).build()?,
+            max_part_count: max_row_count / part_row_count,
+        })
+    }
+
+    fn read_batch(&mut self) -> Result<Option<RecordBatch>, ArrowError> {
+        let (mut parts, mut decoded_bytes) = (Vec::new(), 0);
+        while parts.len() < self.max_part_count
+            && decoded_bytes < MAX_DECODED_BYTES as usize
+            && let Some(part) = self.parts.next().transpose()?
+        {
+            decoded_bytes += part.get_array_memory_size();
+            parts.push(part);
+        }
+        match parts.len() {
+            0 | 1 => Ok(parts.pop()),
+            _ => concat_batches(parts[0].schema_ref(), &parts).map(Some),
+        }
+    }
+}
+
+impl Iterator for BoundedBatchReader {
+    type Item = Result<RecordBatch, ArrowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_batch().transpose()
+    }
+}
 
 /// Returns the row count of a batch with the `columns` of `group`. Repeated values are encoded only once.
 pub fn choose_batch_row_count<'a>(

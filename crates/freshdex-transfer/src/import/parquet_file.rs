@@ -9,9 +9,9 @@ use arrow_schema::{DataType, Fields};
 use freshdex_core::Schema;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
-    ParquetRecordBatchReaderBuilder,
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{
     FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
@@ -20,7 +20,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::annotations::{find_metadata_value, resolve_schema};
-use super::batch_size::choose_batch_row_count;
+use super::batch_size::{BoundedBatchReader, choose_batch_row_count};
 use crate::arrow_json::LeafType;
 use crate::export_format::{ExportMetadata, METADATA_KEY};
 
@@ -152,7 +152,7 @@ impl ParquetFile {
             .collect()
     }
 
-    pub fn read_batches(&self, path: &Path) -> Result<ParquetRecordBatchReader> {
+    pub fn read_batches(&self, path: &Path) -> Result<BoundedBatchReader> {
         let group_indexes = (0..self.get_row_groups().len()).collect();
         self.create_reader(path, group_indexes, ProjectionMask::all())
     }
@@ -163,7 +163,7 @@ impl ParquetFile {
         path: &Path,
         group_index: usize,
         column_index: usize,
-    ) -> Result<ParquetRecordBatchReader> {
+    ) -> Result<BoundedBatchReader> {
         let projection = ProjectionMask::roots(self.metadata.parquet_schema(), [column_index]);
         self.create_reader(path, vec![group_index], projection)
     }
@@ -173,7 +173,7 @@ impl ParquetFile {
         path: &Path,
         group_indexes: Vec<usize>,
         projection: ProjectionMask,
-    ) -> Result<ParquetRecordBatchReader> {
+    ) -> Result<BoundedBatchReader> {
         let file = Arc::new(File::open(path)?);
         let row_counts = group_indexes.iter().map(|&group_index| {
             let group = &self.get_row_groups()[group_index];
@@ -186,11 +186,17 @@ impl ParquetFile {
             file.try_clone()?,
             self.metadata.clone(),
         );
-        Ok(builder
-            .with_batch_size(row_counts.min().unwrap_or(1))
+        let max_row_count = row_counts.min().unwrap_or(1);
+        let mut leaves = self.metadata.parquet_schema().columns().iter().enumerate();
+        let has_variable_size = leaves.any(|(leaf, column)| {
+            projection.leaf_included(leaf)
+                && (column.physical_type() == PhysicalType::BYTE_ARRAY
+                    || column.max_rep_level() > 0)
+        });
+        let builder = builder
             .with_row_groups(group_indexes)
-            .with_projection(projection)
-            .build()?)
+            .with_projection(projection);
+        BoundedBatchReader::new(builder, max_row_count, has_variable_size)
     }
 }
 
