@@ -8,5 +8,4 @@
 
 **Test.** `kill_far_above_the_limit_counts_while_the_index_allocates`.
 
-**Cost.** An ordinary kill counts again if the index is busy and the heap has passed `--memory-mib` within the last 5 s. The node cannot tell it from a kill by the kernel: `known_issue_ordinary_kills_above_an_unenforced_limit_quarantine_a_busy_index`.
-As before both fixes, a kill over 5 s after the heap has passed `--memory-mib` does not count.
+**Cost.** An ordinary kill counts again if the index is busy and the heap has passed `--memory-mib` within the last 5 s. A kill over 5 s after that did not count. [A later fix](new-unenforced-memory-limit.md) addresses both.

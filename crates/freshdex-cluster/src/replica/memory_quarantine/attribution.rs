@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::{AllocationAccount, Time};
 
-use crate::replica::storage::memory::MemoryUsage;
+use crate::replica::storage::memory::{MemoryLimit, MemoryUsage};
 
 /// The memory is exhausted when less than this fraction is free.
 const MIN_FREE_FRACTION: f64 = 1.0 / 16.0;
@@ -20,6 +20,9 @@ pub(super) const SURVIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_EXCESS_FRACTION: f64 = 1.0 / 16.0;
 const ENFORCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// If both are exhausted, the first one is the cause of a kill.
+const LIMITS: [MemoryLimit; 2] = [MemoryLimit::System, MemoryLimit::Configured];
+
 struct IndexGrowth {
     account: Arc<AllocationAccount>,
     /// The part of the running jobs' allocations that has already appeared as growth of the heap.
@@ -31,16 +34,48 @@ struct IndexGrowth {
     last_active_time: Time,
 }
 
+/// How the heap has related to one [`MemoryLimit`].
 #[derive(Default)]
-pub(super) struct GrowthAttribution {
-    indexes: BTreeMap<IndexId, IndexGrowth>,
-    previous_heap_bytes: Option<u64>,
+struct LimitHistory {
     /// When any memory was last free.
     last_free_time: Option<Time>,
     /// The total memory at `last_free_time`.
     limit_bytes: f64,
     /// When the heap last exceeded `limit_bytes` by at most `MAX_EXCESS_FRACTION`.
     last_compliant_time: Time,
+    /// The largest heap above that with which the process has survived `ENFORCEMENT_TIMEOUT`.
+    survived_bytes: f64,
+    is_exhausted: bool,
+}
+
+impl LimitHistory {
+    fn record_sample(&mut self, now: Time, heap_bytes: f64, total_bytes: f64) {
+        if heap_bytes < total_bytes {
+            self.last_free_time = Some(now);
+            self.limit_bytes = total_bytes;
+        }
+        if heap_bytes <= self.limit_bytes * (1.0 + MAX_EXCESS_FRACTION) {
+            self.last_compliant_time = now;
+        }
+        self.is_exhausted = total_bytes - heap_bytes < total_bytes * MIN_FREE_FRACTION
+            && (self.last_free_time).is_some_and(|time| now < time + SURVIVAL_TIMEOUT);
+    }
+
+    /// Returns whether the limit explains a kill now. `last_active_time` is that of the growing index.
+    fn poll_enforcement(&mut self, now: Time, heap_bytes: f64, last_active_time: Time) -> bool {
+        if now >= self.last_compliant_time.max(last_active_time) + ENFORCEMENT_TIMEOUT {
+            self.survived_bytes = self.survived_bytes.max(heap_bytes);
+        }
+        self.is_exhausted && heap_bytes > self.survived_bytes * (1.0 + MAX_EXCESS_FRACTION)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct GrowthAttribution {
+    indexes: BTreeMap<IndexId, IndexGrowth>,
+    previous_heap_bytes: Option<u64>,
+    /// In the order of [`LIMITS`].
+    histories: [LimitHistory; 2],
 }
 
 impl GrowthAttribution {
@@ -59,22 +94,21 @@ impl GrowthAttribution {
         self.indexes.remove(&index_id);
     }
 
-    /// Returns the index that is responsible if the process is killed now.
-    pub fn record_sample(&mut self, now: Time, usage: MemoryUsage) -> Option<IndexId> {
-        let total_bytes = usage.get_total_bytes() as f64;
+    /// Returns the index that is responsible if the process is killed now, and the limit that it exhausts.
+    pub fn record_sample(
+        &mut self,
+        now: Time,
+        usage: MemoryUsage,
+    ) -> Option<(IndexId, MemoryLimit)> {
+        let heap_bytes = usage.heap_bytes as f64;
+        let total_bytes = usage.get_total_bytes(MemoryLimit::Configured) as f64;
         let previous_bytes = self.previous_heap_bytes.replace(usage.heap_bytes);
         let growth_bytes = previous_bytes.map_or(0, |bytes| usage.heap_bytes.saturating_sub(bytes));
         self.attribute_growth(now, growth_bytes as f64, total_bytes * WINDOW_FRACTION);
-        if usage.free_bytes > 0 {
-            self.last_free_time = Some(now);
-            self.limit_bytes = total_bytes;
-        }
-        if usage.heap_bytes as f64 <= self.limit_bytes * (1.0 + MAX_EXCESS_FRACTION) {
-            self.last_compliant_time = now;
+        for (limit, history) in LIMITS.into_iter().zip(&mut self.histories) {
+            history.record_sample(now, heap_bytes, usage.get_total_bytes(limit) as f64);
         }
         let is_recent = |time: Time| now.saturating_sub(time) < SURVIVAL_TIMEOUT;
-        let is_exhausted = (usage.free_bytes as f64) < total_bytes * MIN_FREE_FRACTION
-            && self.last_free_time.is_some_and(is_recent);
         let growing_indexes = self
             .indexes
             .iter()
@@ -83,9 +117,11 @@ impl GrowthAttribution {
         let total_share: f64 = growing_indexes.clone().map(|(_, index)| index.share).sum();
         let (&index_id, index) =
             growing_indexes.max_by(|left, right| left.1.share.total_cmp(&right.1.share))?;
-        let excess_time = self.last_compliant_time.max(index.last_active_time);
-        let is_kill_expected = now.saturating_sub(excess_time) < ENFORCEMENT_TIMEOUT;
-        (is_exhausted && is_kill_expected && total_share >= 0.5).then_some(index_id)
+        let mut histories = LIMITS.into_iter().zip(&mut self.histories);
+        let limit = histories.find_map(|(limit, history)| {
+            (history.poll_enforcement(now, heap_bytes, index.last_active_time)).then_some(limit)
+        })?;
+        (total_share >= 0.5).then_some((index_id, limit))
     }
 
     /// An allocation becomes resident only when it is written, so it can explain growth for as long as its job runs.

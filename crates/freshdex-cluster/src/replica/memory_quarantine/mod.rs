@@ -2,7 +2,8 @@
 //!
 //! A kill for lack of memory looks like any other kill, so the evidence is written in advance: an index is marked
 //! while the memory is nearly exhausted and its opens, batches, flushes and merges cause most of the heap's growth.
-//! After two processes have ended with that mark, the node opens no replica of the index.
+//! After two processes have ended with that mark, the node opens no replica of the index. If only `--memory-mib` was
+//! exhausted, both kills may have had another cause, so the node tries the index once more after a delay.
 
 mod attribution;
 #[cfg(test)]
@@ -22,16 +23,23 @@ use self::attribution::GrowthAttribution;
 use super::ReplicaHost;
 use super::quarantine::clear_words_of_other_release;
 use super::storage::cache::{Cache, PersistentWords};
-use super::storage::memory::MemoryUsage;
+use super::storage::memory::{MemoryLimit, MemoryUsage};
 
-/// The index of the mark: the node's memory in bytes, or 0.
+/// The index of the mark: the result of [`encode_mark`], or 0.
 const MARKED_BYTES: usize = 0;
 /// The index of the number of processes that have ended with the mark.
 const CRASH_COUNT: usize = 1;
 /// The index of the mark of the last of them.
 const INSUFFICIENT_BYTES: usize = 2;
 
+/// Set in a mark for [`MemoryLimit::Configured`].
+const CONFIGURED_LIMIT_FLAG: u64 = 1 << 63;
+
 const MAX_CRASH_COUNT: u64 = 2;
+/// The crash count during the retry. A crash raises it and makes the quarantine permanent, and any other exit resets it.
+const RETRY_CRASH_COUNT: u64 = MAX_CRASH_COUNT + 1;
+/// Leaves time to open the index within the minute in which a node must recover from ordinary kills.
+const RETRY_DELAY: Duration = Duration::from_secs(20);
 /// A crash is forgotten once the index has been open for this long.
 const CRASH_RETENTION: Duration = Duration::from_mins(10);
 
@@ -40,34 +48,70 @@ const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 8 << 20;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Returns the size of `limit` in bytes, with a flag for its kind.
+fn encode_mark(usage: MemoryUsage, limit: MemoryLimit) -> u64 {
+    let total_bytes = usage.get_total_bytes(limit) & !CONFIGURED_LIMIT_FLAG;
+    match limit {
+        MemoryLimit::System => total_bytes,
+        MemoryLimit::Configured => total_bytes | CONFIGURED_LIMIT_FLAG,
+    }
+}
+
+fn decode_mark(mark: u64) -> (u64, MemoryLimit) {
+    match mark.checked_sub(CONFIGURED_LIMIT_FLAG) {
+        Some(total_bytes) => (total_bytes, MemoryLimit::Configured),
+        None => (mark, MemoryLimit::System),
+    }
+}
+
 struct MemoryMarker {
     words: Arc<dyn PersistentWords>,
     account: Arc<AllocationAccount>,
     /// `None` once the earlier crash is forgotten, and for a quarantined index.
     expiry_time: Option<Time>,
     is_quarantined: bool,
+    /// `None` if the quarantine is permanent.
+    retry_time: Option<Time>,
 }
 
 impl MemoryMarker {
     /// Call it once per process and index, because it takes a mark for a crash.
-    fn load(persistent_words: Arc<dyn PersistentWords>, now: Time, total_bytes: u64) -> Self {
+    fn load(persistent_words: Arc<dyn PersistentWords>, now: Time, usage: MemoryUsage) -> Self {
         clear_words_of_other_release(&*persistent_words, env!("CARGO_PKG_VERSION"));
         let words = persistent_words.get_words();
         if let marked_bytes @ 1.. = words[MARKED_BYTES].swap(0, SeqCst) {
             words[INSUFFICIENT_BYTES].store(marked_bytes, SeqCst);
             words[CRASH_COUNT].fetch_add(1, SeqCst);
         }
-        if total_bytes / 5 * 4 > words[INSUFFICIENT_BYTES].load(SeqCst) {
+        let (insufficient_bytes, limit) = decode_mark(words[INSUFFICIENT_BYTES].load(SeqCst));
+        if usage.get_total_bytes(limit) / 5 * 4 > insufficient_bytes
+            || words[CRASH_COUNT].load(SeqCst) == RETRY_CRASH_COUNT
+        {
             words[CRASH_COUNT].store(0, SeqCst);
         }
-        let is_quarantined = words[CRASH_COUNT].load(SeqCst) == MAX_CRASH_COUNT;
+        let crash_count = words[CRASH_COUNT].load(SeqCst);
+        let is_quarantined = crash_count >= MAX_CRASH_COUNT;
+        let has_retry = crash_count == MAX_CRASH_COUNT && limit == MemoryLimit::Configured;
+        let failure_mark = match usage.free_bytes < usage.system_free_bytes {
+            true => encode_mark(usage, MemoryLimit::Configured),
+            false => encode_mark(usage, MemoryLimit::System),
+        };
         let failure_words = persistent_words.clone();
-        let set_mark = move || failure_words.get_words()[MARKED_BYTES].store(total_bytes, SeqCst);
+        let set_mark = move || failure_words.get_words()[MARKED_BYTES].store(failure_mark, SeqCst);
         Self {
             words: persistent_words,
             account: AllocationAccount::new(set_mark),
             expiry_time: (!is_quarantined).then_some(now + CRASH_RETENTION),
             is_quarantined,
+            retry_time: has_retry.then_some(now + RETRY_DELAY),
+        }
+    }
+
+    fn start_due_retry(&mut self, now: Time) {
+        if self.retry_time.take_if(|time| now >= *time).is_some() {
+            self.store_word(CRASH_COUNT, RETRY_CRASH_COUNT);
+            self.expiry_time = Some(now + CRASH_RETENTION);
+            self.is_quarantined = false;
         }
     }
 
@@ -81,7 +125,7 @@ struct State {
     markers: BTreeMap<IndexId, MemoryMarker>,
     attribution: GrowthAttribution,
     marked_index_id: Option<IndexId>,
-    total_bytes: Option<u64>,
+    last_usage: Option<MemoryUsage>,
 }
 
 #[derive(Default)]
@@ -131,16 +175,17 @@ impl MemoryQuarantine {
 
     fn record_sample(&self, now: Time, usage: MemoryUsage) {
         let state = &mut *self.state.lock();
-        let total_bytes = *state.total_bytes.insert(usage.get_total_bytes());
-        let index_id =
+        state.last_usage = Some(usage);
+        let cause =
             (state.attribution.record_sample(now, usage)).filter(|_| !self.is_exiting.load(SeqCst));
+        let index_id = cause.map(|(index_id, _)| index_id);
         let previous_index_id = std::mem::replace(&mut state.marked_index_id, index_id);
         for (&id, marker) in &mut state.markers {
             if marker.expiry_time.take_if(|time| now >= *time).is_some() {
                 marker.store_word(CRASH_COUNT, 0);
             }
-            if Some(id) == index_id {
-                marker.store_word(MARKED_BYTES, total_bytes);
+            if let Some((_, limit)) = cause.filter(|_| Some(id) == index_id) {
+                marker.store_word(MARKED_BYTES, encode_mark(usage, limit));
             } else if Some(id) == previous_index_id {
                 marker.store_word(MARKED_BYTES, 0);
             }
@@ -166,7 +211,12 @@ impl MemoryQuarantine {
     fn load_marker(&self, index_id: IndexId, words: Arc<dyn PersistentWords>, now: Time) {
         let state = &mut *self.state.lock();
         state.markers.entry(index_id).or_insert_with(|| {
-            let marker = MemoryMarker::load(words, now, state.total_bytes.unwrap_or(u64::MAX));
+            let usage = state.last_usage.unwrap_or(MemoryUsage {
+                heap_bytes: 0,
+                free_bytes: u64::MAX,
+                system_free_bytes: u64::MAX,
+            });
+            let marker = MemoryMarker::load(words, now, usage);
             state
                 .attribution
                 .add_index(index_id, marker.account.clone());
@@ -175,11 +225,16 @@ impl MemoryQuarantine {
     }
 
     /// Returns `None` until the index's marker is loaded, and an error if the index is quarantined.
-    fn find_account(&self, index_id: IndexId) -> Option<Result<Arc<AllocationAccount>>> {
-        let state = self.state.lock();
-        let marker = state.markers.get(&index_id)?;
+    fn find_account(&self, index_id: IndexId, now: Time) -> Option<Result<Arc<AllocationAccount>>> {
+        let mut state = self.state.lock();
+        let marker = state.markers.get_mut(&index_id)?;
+        marker.start_due_retry(now);
         Some(match marker.is_quarantined {
             false => Ok(marker.account.clone()),
+            true if marker.retry_time.is_some() => Err(Error::internal(format!(
+                "the replica is quarantined for {RETRY_DELAY:?}, because the node was killed twice while its index \
+                 exhausted the memory that --memory-mib allows"
+            ))),
             true => Err(Error::internal(format!(
                 "the replica is quarantined, because its index has exhausted the node's memory twice; to try again, \
                  restart the node with more memory, or after deleting {} in the cache directory",
@@ -196,7 +251,10 @@ impl ReplicaHost {
         index_id: IndexId,
     ) -> Result<Arc<AllocationAccount>> {
         loop {
-            if let Some(result) = self.memory_quarantine.find_account(index_id) {
+            if let Some(result) = self
+                .memory_quarantine
+                .find_account(index_id, self.runtime.get_time())
+            {
                 return result;
             }
             let words = self.open_marker_words(get_marker_name(index_id)).await?;

@@ -7,6 +7,7 @@ use super::attribution::SURVIVAL_TIMEOUT;
 use super::*;
 
 const TOTAL_MIB: u64 = 1000;
+const SYSTEM_MIB: u64 = 20 * TOTAL_MIB;
 const STEP_MIB: u64 = 10;
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -37,6 +38,7 @@ impl TestProcess {
         let usage = MemoryUsage {
             heap_bytes: self.heap_mib.get() << 20,
             free_bytes: TOTAL_MIB.saturating_sub(self.heap_mib.get()) << 20,
+            system_free_bytes: (SYSTEM_MIB - self.heap_mib.get()) << 20,
         };
         self.quarantine.record_sample(self.time.get(), usage);
     }
@@ -49,9 +51,13 @@ impl TestProcess {
         }
     }
 
+    fn open_account(&self, index_id: IndexId) -> Result<Arc<AllocationAccount>> {
+        (self.quarantine.find_account(index_id, self.time.get())).unwrap()
+    }
+
     /// Calls `finish` within a job that has allocated `size_mib`.
     fn run_job(&self, index_id: IndexId, size_mib: u64, finish: impl FnOnce()) {
-        let account = self.quarantine.find_account(index_id).unwrap().unwrap();
+        let account = self.open_account(index_id).unwrap();
         account.track_job(|| {
             record_allocation((size_mib << 20) as i64);
             self.grow_heap(size_mib);
@@ -72,7 +78,7 @@ fn list_quarantined(kill_count: usize, scenario: fn(&TestProcess)) -> Vec<IndexI
     TestProcess::start(&files).advance_time(2 * CRASH_RETENTION);
     let process = TestProcess::start(&files);
     (0..2)
-        .filter(|&id| process.quarantine.find_account(id).unwrap().is_err())
+        .filter(|&id| process.open_account(id).is_err())
         .collect()
 }
 
@@ -145,16 +151,63 @@ fn other_kills_and_clean_stops_quarantine_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_ordinary_kills_above_an_unenforced_limit_quarantine_a_busy_index() {
+fn ordinary_kills_above_an_unenforced_limit_quarantine_no_busy_index() {
     let scenario = |process: &TestProcess| {
         process
             .allocate_memory(1, 1500)
             .advance_time(Duration::from_secs(1));
         process.allocate_memory(1, STEP_MIB);
     };
+    assert!(list_quarantined(2, scenario).is_empty());
+}
+
+/// Returns the files, and the third process at the time of its retry, after two kills at a heap of `size_mib`.
+fn restart_after_two_kills(size_mib: u64) -> (MarkerFiles, TestProcess) {
+    let files = MarkerFiles::default();
+    (0..2).for_each(|_| _ = TestProcess::start(&files).allocate_memory(1, size_mib));
+    let process = TestProcess::start(&files);
+    assert!(process.open_account(1).is_err());
+    process.advance_time(RETRY_DELAY);
+    (files, process)
+}
+
+#[test]
+fn kills_at_the_system_limit_count_long_after_the_heap_passed_the_configured_one() {
+    let (_, process) = restart_after_two_kills(SYSTEM_MIB);
+    assert!(process.open_account(1).is_err());
+}
+
+#[test]
+fn quarantine_for_an_unenforced_limit_ends_by_itself() {
+    let (files, process) = restart_after_two_kills(1500);
+    (process.allocate_memory(1, 1500)).advance_time(SURVIVAL_TIMEOUT);
+    drop(process);
+    TestProcess::start(&files).allocate_memory(1, 1500);
+    assert!(TestProcess::start(&files).open_account(1).is_ok());
+}
+
+#[test]
+fn kill_during_the_retry_makes_the_quarantine_permanent() {
+    let (files, process) = restart_after_two_kills(TOTAL_MIB);
+    process.allocate_memory(1, TOTAL_MIB);
+    drop(process);
+    for _ in 0..2 {
+        let process = TestProcess::start(&files);
+        process.advance_time(2 * CRASH_RETENTION);
+        assert!(process.open_account(1).is_err());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_ordinary_kill_during_the_retry_is_permanent() {
+    let (files, process) = restart_after_two_kills(1500);
+    process.allocate_memory(1, 1500);
+    drop(process);
+    let process = TestProcess::start(&files);
+    process.advance_time(Duration::from_mins(1));
     assert!(
-        list_quarantined(2, scenario).is_empty(),
+        process.open_account(1).is_ok(),
         "known issue: the index is quarantined"
     );
 }

@@ -110,20 +110,37 @@ fn measure_capacity(root: &Path, limit_bytes: Option<u64>) -> u64 {
 pub struct MemoryUsage {
     pub(crate) heap_bytes: u64,
     pub(crate) free_bytes: u64,
+    /// Like `free_bytes`, with only the limits that the kernel enforces.
+    pub(crate) system_free_bytes: u64,
 }
 
 impl MemoryUsage {
     pub(super) fn measure_process(limit_bytes: Option<u64>) -> Option<Self> {
         let root = Path::new("/");
+        let heap_bytes = sum_fields(&root.join("proc/self/status"), &["RssAnon:"])? << 10;
+        let system_free_bytes = measure_capacity(root, None);
+        let configured_free_bytes = limit_bytes.unwrap_or(u64::MAX).saturating_sub(heap_bytes);
         Some(Self {
-            heap_bytes: sum_fields(&root.join("proc/self/status"), &["RssAnon:"])? << 10,
-            free_bytes: measure_capacity(root, limit_bytes),
+            heap_bytes,
+            free_bytes: system_free_bytes.min(configured_free_bytes),
+            system_free_bytes,
         })
     }
 
-    pub(crate) fn get_total_bytes(self) -> u64 {
-        self.heap_bytes.saturating_add(self.free_bytes)
+    pub(crate) fn get_total_bytes(self, limit: MemoryLimit) -> u64 {
+        self.heap_bytes.saturating_add(match limit {
+            MemoryLimit::System => self.system_free_bytes,
+            MemoryLimit::Configured => self.free_bytes,
+        })
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MemoryLimit {
+    /// Of the machine and the cgroups.
+    System,
+    /// Also `--memory-mib`. The node does not know whether anything enforces it.
+    Configured,
 }
 
 /// Returns the memory of the machine, or the lowest limit of an enclosing cgroup.
