@@ -127,7 +127,8 @@ impl ReplicaHost {
                 ))
             })
         };
-        self.runtime.run_job(Pool::UrgentFlush, open_words).await
+        // A peer waits only briefly for a position marker, so the job must not queue behind flushes.
+        self.runtime.run_job(Pool::DiskRead, open_words).await
     }
 
     /// Fails if this node has quarantined a replica of the shard's index.

@@ -1,6 +1,7 @@
 //! The loss of a log's last segments, of which the log itself has no proof.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_runtime::Pool;
 use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
@@ -351,7 +352,11 @@ fn cache_of_another_node_proves_the_loss_of_a_log_end() {
         });
         cluster.start_node(fixture.other_machines[0]);
         sleep(20 * SECOND).await;
-        cluster.start_node(fixture.owner.process.machine);
+        let machine = fixture.owner.process.machine;
+        cluster.start_node(machine);
+        // Flushes occupy their threads for longer than the other node waits for the position.
+        let process = cluster.find_node(machine).context("no node runs")?.process;
+        process.set_pool_delay(Pool::UrgentFlush, SECOND);
         sleep(20 * SECOND).await;
         fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
         fixture.put_objects(lost_segments);
