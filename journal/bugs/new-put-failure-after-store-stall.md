@@ -16,3 +16,5 @@ that this bug consists of. It now requires 15 s without one while another node h
 Of 400 seeds of `store_that_is_slow_at_random_moves_nothing`, the same two have one diagnosis with and without the fix, within 5 s of the fault's start.
 
 **Limit.** As in `dd3df4c`, PUTs make no node unhealthy for 6 s after a fault of the whole store, because that ends later for some nodes.
+
+The history was [removed later](new-random-slow-store.md).

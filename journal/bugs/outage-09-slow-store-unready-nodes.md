@@ -13,3 +13,4 @@ No node's PUTs are slow while most nodes have had similar ones. If more than hal
 `failure_that_passes_from_node_to_node_leaves_one_ready`.
 
 **Cost.** For 15 s after the store was slow for most nodes, a node whose PUTs really fail is found only after three times that latency, at most 15 s.
+[A later fix](new-random-slow-store.md) removes the history, and that delay.

@@ -23,6 +23,11 @@ const DENSE_TOPOLOGY: Topology = Topology {
     shard_count: 5,
     standby_count: 1,
 };
+const SMALL_TOPOLOGY: Topology = Topology {
+    node_count: 3,
+    shard_count: 1,
+    standby_count: 1,
+};
 const SEED_COUNT: u64 = 8;
 const FAULT_DURATION: Duration = Duration::from_secs(10);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(80);
@@ -375,35 +380,37 @@ fn store_that_is_slow_at_random_moves_nothing() {
     });
 }
 
-/// About a quarter of the seeds have a false diagnosis.
 #[test]
-#[should_panic(expected = "known issue: a store that is slow at random makes a node unhealthy")]
-fn known_issue_store_that_is_slow_at_random_for_minutes_makes_a_node_unhealthy() {
-    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-    let topology = Topology {
-        node_count: 3,
-        shard_count: 1,
-        standby_count: 1,
-    };
-    let has_diagnosis = AtomicBool::new(false);
-    run_directed(24, topology, async |fixture| {
-        if has_diagnosis.load(Relaxed) {
-            return Ok(());
-        }
-        sleep(5 * SECOND).await;
-        let random = fixture.workload.cluster.random.clone();
-        let store = &fixture.workload.cluster.store;
-        store.add_rule(120 * SECOND, move |request| {
-            (request.method == Method::Put && random.draw_bool(0.5))
-                .then(|| StoreFault::DelayRequest(random.draw_duration(2000..4000)))
+fn store_that_is_slow_at_random_for_minutes_moves_nothing() {
+    for slow_fraction in [0.5, 0.8] {
+        run_directed(24, SMALL_TOPOLOGY, async |fixture| {
+            sleep(5 * SECOND).await;
+            let owners = fixture.list_owners().await?;
+            let random = fixture.workload.cluster.random.clone();
+            let store = &fixture.workload.cluster.store;
+            store.add_rule(120 * SECOND, move |request| {
+                (request.method == Method::Put && random.draw_bool(slow_fraction))
+                    .then(|| StoreFault::DelayRequest(random.draw_duration(2000..4000)))
+            });
+            fixture.send_requests(126 * SECOND).await;
+            fixture.check_nothing_moved(&owners).await
         });
-        fixture.send_requests(126 * SECOND).await;
-        has_diagnosis.fetch_or(fixture.sum_counters("stragglers").await > 0, Relaxed);
-        Ok(())
-    });
-    assert!(
-        !has_diagnosis.into_inner(),
-        "known issue: a store that is slow at random makes a node unhealthy"
-    );
+    }
+}
+
+#[test]
+fn put_fault_after_shared_slowness_stops_delaying_the_others() {
+    for degradation in [Degradation::SlowPuts, Degradation::FailingPuts] {
+        run_directed(SEED_COUNT, SMALL_TOPOLOGY, async |fixture| {
+            let store = &fixture.workload.cluster.store;
+            store.add_rule(8 * SECOND, |request| {
+                (request.method == Method::Put).then_some(StoreFault::DelayRequest(SECOND * 3 / 2))
+            });
+            // `check_degradation` starts the fault after another 2 s, when the shared slowness ends.
+            fixture.send_requests(6 * SECOND).await;
+            fixture
+                .check_degradation(&[fixture.owner.process.machine], degradation, 5 * SECOND)
+                .await
+        });
+    }
 }

@@ -211,6 +211,11 @@ impl Store {
         self.put_tracker.get_latency(self.runtime.get_time())
     }
 
+    /// Returns whether a hedge or a retry has completed any of the last PUTs of this store and its clones.
+    pub fn has_repeated_puts(&self) -> bool {
+        self.put_tracker.has_repeated_puts()
+    }
+
     /// Returns the GETs and LISTs of this store and its clones.
     pub fn get_pending_reads(&self) -> &RequestTracker {
         &self.pending_reads
@@ -325,8 +330,13 @@ impl Store {
         let _guard = self
             .pending_writes
             .track_request(descriptor, start_time, due_time);
-        let outcome = self.run_attempts(path, schedule, attempt).await;
-        pending.finish_put(self.runtime.get_time());
+        let attempt_count = AtomicU64::new(0);
+        let start_attempt = || {
+            let is_repeated = attempt_count.fetch_add(1, Relaxed) > 0;
+            attempt().map_ok(move |outcome| (outcome, is_repeated))
+        };
+        let (outcome, is_repeated) = self.run_attempts(path, schedule, start_attempt).await;
+        pending.finish_put(self.runtime.get_time(), is_repeated);
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         outcome
     }

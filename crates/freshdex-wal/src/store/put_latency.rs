@@ -1,4 +1,7 @@
 //! The latency of a store client's recent and pending PUTs, retries included.
+//!
+//! Hedges hide a store that delays attempts at random, until all attempts of one PUT are slow by chance. A client whose
+//! PUTs often need a second attempt is *erratic*, and reports figures that such a PUT does not distort.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,12 +13,17 @@ use serde::{Deserialize, Serialize};
 const MEDIAN_WINDOW: Duration = Duration::from_secs(1);
 const MAXIMUM_WINDOW: Duration = Duration::from_secs(2);
 
+/// A client is erratic if a hedge or a retry has completed this many of its last 16 PUTs.
+const MIN_ERRATIC_PUT_COUNT: u32 = 3;
+/// Stands for the unknown latency of an erratic client's cancelled attempts.
+const ERRATIC_LATENCY: Duration = Duration::from_secs(3);
+
 /// No figure includes the time that a PUT's size explains.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PutLatency {
-    /// Of the PUTs that finished in the last second.
+    /// Of the PUTs that finished in the last second. For an erratic client, it is their minimum.
     pub median: Option<Duration>,
-    /// Of the PUTs that finished in the last two seconds.
+    /// Of the PUTs that finished in the last two seconds. For an erratic client, it is at least 3 s.
     pub maximum: Option<Duration>,
     /// The age of the oldest PUT without an answer.
     pub pending: Option<Duration>,
@@ -30,6 +38,8 @@ struct TrackerState {
     start_times: BTreeMap<u64, Time>,
     /// The end time and latency of each finished PUT.
     samples: VecDeque<(Time, Duration)>,
+    /// One bit per finished PUT, the last one lowest. It is set if the answered attempt was not the first.
+    repetition_bits: u16,
 }
 
 /// Counts as pending until it is dropped.
@@ -57,6 +67,10 @@ impl PutTracker {
         self.0.lock().start_times.values().min().copied()
     }
 
+    pub(super) fn has_repeated_puts(&self) -> bool {
+        self.0.lock().repetition_bits != 0
+    }
+
     pub(super) fn get_latency(&self, now: Time) -> PutLatency {
         let state = self.0.lock();
         let list_latencies = |window| {
@@ -68,17 +82,24 @@ impl PutTracker {
         let mut latencies: Vec<_> = list_latencies(MEDIAN_WINDOW).collect();
         latencies.sort_unstable();
         let oldest_start_time = state.start_times.values().min();
+        let (median_index, min_maximum) = match state.repetition_bits.count_ones() {
+            MIN_ERRATIC_PUT_COUNT.. => (0, ERRATIC_LATENCY),
+            _ => (latencies.len() / 2, Duration::ZERO),
+        };
+        let maximum = list_latencies(MAXIMUM_WINDOW).max();
         PutLatency {
-            median: latencies.get(latencies.len() / 2).copied(),
-            maximum: list_latencies(MAXIMUM_WINDOW).max(),
+            median: latencies.get(median_index).copied(),
+            maximum: maximum.map(|latency| latency.max(min_maximum)),
             pending: oldest_start_time.map(|time| now.saturating_sub(*time)),
         }
     }
 }
 
 impl PendingPut<'_> {
-    pub(super) fn finish_put(self, now: Time) {
-        let samples = &mut self.tracker.0.lock().samples;
+    pub(super) fn finish_put(self, now: Time, is_repeated: bool) {
+        let state = &mut *self.tracker.0.lock();
+        state.repetition_bits = state.repetition_bits << 1 | u16::from(is_repeated);
+        let samples = &mut state.samples;
         while samples
             .pop_front_if(|(end_time, _)| now >= *end_time + MAXIMUM_WINDOW)
             .is_some()
@@ -104,7 +125,7 @@ mod tests {
         let tracker = PutTracker::default();
         let pending = tracker.start_put(100 * MS);
         for end_ms in [20, 30, 400] {
-            tracker.start_put(Time::ZERO).finish_put(end_ms * MS);
+            tracker.start_put(Time::ZERO).finish_put(end_ms * MS, false);
         }
         let expected = PutLatency {
             median: Some(30 * MS),
@@ -114,5 +135,22 @@ mod tests {
         assert_eq!(tracker.get_latency(600 * MS), expected);
         drop(pending);
         assert_eq!(tracker.get_latency(2400 * MS), PutLatency::default());
+    }
+
+    #[test]
+    fn client_is_erratic_while_its_last_puts_often_needed_another_attempt() {
+        let tracker = PutTracker::default();
+        let get_figures = || {
+            let latency = tracker.get_latency(900 * MS);
+            latency.median.zip(latency.maximum).unwrap()
+        };
+        for end_ms in [100, 700, 800] {
+            tracker.start_put(Time::ZERO).finish_put(end_ms * MS, true);
+        }
+        assert_eq!(get_figures(), (100 * MS, ERRATIC_LATENCY));
+        for _ in 0..14 {
+            tracker.start_put(850 * MS).finish_put(900 * MS, false);
+        }
+        assert_eq!(get_figures(), (50 * MS, 800 * MS));
     }
 }

@@ -5,7 +5,6 @@
 //! See `journal/health-model.md`.
 
 mod packet_loss;
-mod put_history;
 pub(super) mod sensor;
 mod symptoms;
 #[cfg(test)]
@@ -17,7 +16,6 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
-use self::put_history::PutHistory;
 use self::symptoms::PROBE_THRESHOLD;
 pub(crate) use self::symptoms::{HealthInput, Observation, Symptom};
 use crate::catalog::NodeId;
@@ -132,7 +130,6 @@ pub(super) struct HealthModel {
     suspicions: BTreeMap<NodeId, Suspicion>,
     last_diagnosis_time: Option<Time>,
     store_recovery_time: Time,
-    put_history: PutHistory,
 }
 
 impl HealthModel {
@@ -148,7 +145,6 @@ impl HealthModel {
             suspicions: BTreeMap::new(),
             last_diagnosis_time: None,
             store_recovery_time: Time::ZERO,
-            put_history: PutHistory::default(),
         }
     }
 
@@ -157,10 +153,7 @@ impl HealthModel {
     }
 
     pub(super) fn update_diagnoses(&mut self, now: Time, input: &HealthInput<'_>) {
-        self.put_history.record_observations(now, input);
-        let mut symptoms = input.find_symptoms(&self.put_history, |node_id| {
-            self.summary.is_unhealthy(node_id)
-        });
+        let mut symptoms = input.find_symptoms(|node_id| self.summary.is_unhealthy(node_id));
         if input.is_store_stalled() {
             self.store_recovery_time = now + STORE_RECOVERY_PERIOD;
         }

@@ -34,14 +34,24 @@ const STALLED_PATH_COUNTS: SegmentCounts = SegmentCounts {
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
+/// A few probes can all be slow, or all prompt, by chance. They are therefore more frequent, and overlap, while one is
+/// unanswered or PUTs need several attempts.
+const MAX_PROBE_COUNT: u32 = 8;
+
 /// Processes share this many probe objects, so none needs to be deleted.
 const PROBE_OBJECT_COUNT: u64 = 256;
 
 pub(in crate::coordinator) const PROBE_CONTENT: &str = "probe";
 
 pub(in crate::coordinator) fn get_probe_path(context: &Context) -> String {
+    get_slot_path(context, 0)
+}
+
+/// Overlapping probes have different paths, because a store may serialize the PUTs of one key.
+fn get_slot_path(context: &Context, slot_index: usize) -> String {
+    let object_number = context.node_id.0.wrapping_add(slot_index as u64) % PROBE_OBJECT_COUNT;
     let directory = get_cluster_directory(context.state.incarnation, "probes");
-    format!("{directory}/{:02x}", context.node_id.0 % PROBE_OBJECT_COUNT)
+    format!("{directory}/{object_number:02x}")
 }
 
 /// A cache with less free space is full, whether or not a write has failed yet.
@@ -53,8 +63,8 @@ const CACHE_ERROR_RETENTION: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct HealthSensor {
     pub free_cache_bytes: u64,
-    probe: Option<StoreTask<()>>,
-    next_probe_time: Time,
+    probes: [Option<StoreTask<()>>; MAX_PROBE_COUNT as usize],
+    last_probe_time: Option<Time>,
     next_path_probe_time: Time,
     cache_error_count: u64,
     cache_error_end_time: Time,
@@ -155,16 +165,27 @@ impl HealthSensor {
 
     /// Writes to every endpoint of the store, as a WAL does, so that a failed endpoint affects all nodes alike.
     fn poll_probe(&mut self, context: &Context, host: &Arc<CoordinatorHost>, puts: PutLatency) {
-        StoreTask::take_result(&mut self.probe);
+        for probe in &mut self.probes {
+            StoreTask::take_result(probe);
+        }
         // Beside a PUT that takes long, a probe shows whether the store answers this node at all.
         let has_own_samples =
             puts.median.is_some() && puts.pending.is_some_and(|age| age <= PROBE_THRESHOLD);
-        if self.probe.is_some() || has_own_samples || context.now < self.next_probe_time {
+        let needs_more_samples =
+            self.probes.iter().any(Option::is_some) || host.control_store.has_repeated_puts();
+        // Spreading the probes over the latency keeps a slow store from looking stalled between their answers.
+        let interval = match needs_more_samples {
+            true => (puts.pending.unwrap_or_default() / MAX_PROBE_COUNT).min(PROBE_INTERVAL),
+            false => PROBE_INTERVAL,
+        };
+        let is_due = (self.last_probe_time).is_none_or(|time| context.now >= time + interval);
+        let slot_index = self.probes.iter().position(Option::is_none);
+        let Some(slot_index) = slot_index.filter(|_| is_due && !has_own_samples) else {
             return;
-        }
-        self.next_probe_time = context.now + PROBE_INTERVAL;
-        let path = get_probe_path(context);
-        self.probe = Some(StoreTask::spawn(host, |host| async move {
+        };
+        self.last_probe_time = Some(context.now);
+        let path = get_slot_path(context, slot_index);
+        self.probes[slot_index] = Some(StoreTask::spawn(host, |host| async move {
             let endpoints = host.control_store.split_endpoints();
             let puts = endpoints
                 .iter()

@@ -7,12 +7,11 @@ use freshdex_wal::store::PutLatency;
 use serde::{Deserialize, Serialize};
 
 use super::packet_loss::get_shared_loss_ratio;
-use super::put_history::PutHistory;
 use crate::catalog::NodeId;
 use crate::rpc::SegmentCounts;
 
 /// An outlier exceeds the median of the other nodes by this factor, and by a margin.
-pub(super) const OUTLIER_FACTOR: f32 = 3.0;
+const OUTLIER_FACTOR: f32 = 3.0;
 const LOSS_RATIO_MARGIN: f32 = 0.02;
 const ROUND_TRIP_MARGIN_SECONDS: f32 = 0.06;
 const PUT_MARGIN_SECONDS: f32 = 0.4;
@@ -224,7 +223,6 @@ impl HealthInput<'_> {
 
     pub(super) fn find_symptoms(
         &self,
-        put_history: &PutHistory,
         is_unhealthy: impl Fn(NodeId) -> bool,
     ) -> BTreeMap<NodeId, BTreeSet<Symptom>> {
         let list_slow_nodes = |values, references, margin: f32| {
@@ -248,17 +246,23 @@ impl HealthInput<'_> {
             puts.pending.filter(|_| puts.median.is_none())
         });
         let put_latencies = self.collect_seconds(Observation::get_put_latency);
-        let mut put_bounds = self.collect_seconds(Observation::get_put_bound);
-        for (&node_id, bound) in &mut put_bounds {
-            let max_latency = put_history.find_max_latency(node_id).unwrap_or_default();
-            *bound = bound.max(max_latency.as_secs_f32());
+        let put_bounds = self.collect_seconds(Observation::get_put_bound);
+        let put_medians =
+            self.collect_seconds(|Observation { puts, .. }| puts.median.or(puts.pending));
+        // A single PUT is compared with the others' slowest. A median needs only their current latency, which is low
+        // sooner after the store was slow for all.
+        let mut slow_writers = Vec::new();
+        for (values, references) in [
+            (&put_latencies, &put_bounds),
+            (&put_medians, &put_latencies),
+        ] {
+            let outliers = list_slow_nodes(values, references, PUT_MARGIN_SECONDS).into_iter();
+            // If most nodes have had slow PUTs lately, the median of the others can still be the one lucky node of three.
+            slow_writers.extend(outliers.filter(|node_id| {
+                let is_similar = |reference: &&f32| **reference * OUTLIER_FACTOR >= values[node_id];
+                references.values().filter(is_similar).count() * 2 <= self.members.len()
+            }));
         }
-        // If most nodes have had slow PUTs lately, the median of the others can still be the one lucky node of three.
-        let mut slow_writers = list_slow_nodes(&put_latencies, &put_bounds, PUT_MARGIN_SECONDS);
-        slow_writers.retain(|node_id| {
-            let is_similar = |bound: &&f32| **bound * OUTLIER_FACTOR >= put_latencies[node_id];
-            put_bounds.values().filter(is_similar).count() * 2 <= self.members.len()
-        });
         let cache_failures = self.list_minority(2, |node_id| {
             self.observations
                 .get(node_id)

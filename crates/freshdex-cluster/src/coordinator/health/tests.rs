@@ -10,6 +10,7 @@ enum Fault {
     DelayMs(u32),
     PutLatencyMs(u32),
     PutFailure,
+    SingleSlowPut,
     FullCache,
     OutgoingLoss,
     IncomingLoss,
@@ -76,6 +77,10 @@ impl TestCluster {
                 Some(Fault::PutFailure) => PutLatency {
                     pending: Some(3000 * MS),
                     ..PutLatency::default()
+                },
+                Some(Fault::SingleSlowPut) => PutLatency {
+                    pending: Some(3000 * MS),
+                    ..create_puts(50)
                 },
                 _ => create_puts(50),
             },
@@ -258,16 +263,21 @@ fn failure_that_passes_from_node_to_node_leaves_one_ready() {
 }
 
 #[test]
-fn slow_puts_are_compared_with_the_recent_past_of_the_other_nodes() {
+fn slow_put_of_one_node_is_compared_with_the_slowest_of_the_others() {
     let mut cluster = TestCluster::new(3);
-    let fault = Fault::PutLatencyMs(2000);
-    cluster.run_fault(fault, &[0, 1, 2], 1);
-    for _ in 0..3 {
-        assert!(cluster.run_fault(fault, &[1], 4).is_empty());
-        assert!(cluster.run_fault(fault, &[0, 1], 1).is_empty());
+    assert!(
+        cluster
+            .run_fault(Fault::SingleSlowPut, &[0, 1], 60)
+            .is_empty()
+    );
+    assert_eq!(cluster.run_fault(Fault::SingleSlowPut, &[1], 3), [1]);
+}
+
+#[test]
+fn shared_slowness_that_has_ended_delays_no_diagnosis() {
+    for fault in [Fault::PutLatencyMs(2000), Fault::PutFailure] {
+        let mut cluster = TestCluster::new(3);
+        cluster.run_fault(Fault::PutLatencyMs(2000), &[0, 1, 2], 10);
+        assert_eq!(cluster.run_fault(fault, &[1], 2.5), [1]);
     }
-    let mut cluster = TestCluster::new(3);
-    cluster.run_fault(fault, &[0, 1, 2], 1);
-    assert!(cluster.run_fault(fault, &[1], 10).is_empty());
-    assert_eq!(cluster.run_fault(fault, &[1], 10), [1]);
 }
