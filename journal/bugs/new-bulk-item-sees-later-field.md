@@ -1,7 +1,17 @@
-# A bulk item is parsed with a field that a later item adds (open)
+# A bulk item is parsed with a field that a later item adds (open for a script's dotted keys)
 
 **Found by** the scripts tester's fuzzer. 13 of 909 random bulks differed from the same items as single requests, for example with a 400 instead of a 404 or 201.
 
-**Cause.** All new fields of a bulk are mapped first, and the whole bulk is then parsed again. **No fix has been tried.**
+**Cause.** All new fields of a bulk are mapped first, and the whole bulk is then parsed again.
 
-**Test.** `test_bulk_item_does_not_see_the_field_of_a_later_item`.
+**Fix.** The parse that adds the fields sees each item with only those of the earlier items. The next parse now keeps its results (`write/decisions.rs`): an invalid item stays invalid,
+an update of a missing row or with a failing condition need not fit, and a scripted upsert writes the same row. Errors are dropped if another request has mapped a field differently first.
+Reading the row of every invalid patch was rejected: it changes a documented 400, and misses the items that a later field makes valid.
+
+**Test.** `bulk_item_is_not_checked_against_the_field_of_a_later_item`. Of 600 random bulks of conflicting types, 45 differed from single requests before and 5 afterward,
+all of those only in the spelling of a dotted key with `null` or `[]`. Of 1,400 further ones, 3 had another status and 1 lacked such a key, all as described below.
+
+**Open.** A script sees a dotted key as a path once its object has fields, also if a later item has added those. Apply has one schema per batch, so a fix needs either several
+batches, which ends the bulk's common commit, or a schema version in each logged operation. Neither was implemented. `test_script_does_not_see_the_object_of_a_later_item` shows it.
+
+**Cost.** A request that adds fields keeps a copy of the schema and the results of its scripted upserts until it ends; not measured.

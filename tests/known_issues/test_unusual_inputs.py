@@ -38,11 +38,12 @@ class UnusualInputTest(unittest.TestCase):
         check_promise(self.get_peak_memory_bytes() - initial_bytes < 320 << 20, True)
 
     @expect_failure
-    def test_bulk_item_does_not_see_the_field_of_a_later_item(self) -> None:
+    def test_script_does_not_see_the_object_of_a_later_item(self) -> None:
         self.require_success("PUT", "")
-        lines = [b'{"update":{"_id":"1"}}', b'{"doc":{"size":"XL"}}', b'{"index":{"_id":"2"}}', b'{"size":42}', b""]
-        items = self.require_success("POST", "/_bulk", b"\n".join(lines))["items"]
-        check_promise(items[0]["update"]["status"], 404)
+        lines: list[Json] = [{"index": {"_id": "1"}}, {"offer.price": None}]
+        lines += [{"update": {"_id": "1"}}, {"script": "ctx._source.remove('offer')"}]
+        self.require_success("POST", "/_bulk", [*lines, {"index": {}}, {"offer.price": 5}])
+        check_promise(bool(self.require_success("GET", "/_doc/1")["_source"]), True)
 
     @expect_failure
     def test_limit_of_a_split_counts_remembered_deletes(self) -> None:

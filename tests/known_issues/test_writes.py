@@ -14,7 +14,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from unittest import mock
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, Response, run_freshdex, run_process, wait_until
 
 HOST = "127.0.0.1"
@@ -161,27 +161,6 @@ class SlowLinkTest(unittest.TestCase):
             lines += [{"index": {"_index": index_name}}, {"data": os.urandom(ROW_BYTES // 2).hex()}]
         response = self.fetch_json(gateway_id, Request("POST", "/_bulk", lines))
         self.assertEqual({item["index"]["status"] for item in response["items"]}, {201})
-
-
-class ConditionalScriptTest(unittest.TestCase):
-    @expect_failure
-    def test_script_adds_a_field_after_conditional_scripts_on_mapped_fields(self) -> None:
-        [node] = self.enterContext(run_freshdex(Path(os.environ["FRESHDEX_BINARY"]), ["--nodes=1", "--put-latency=0"]))
-        connection = self.enterContext(closing(Connection(node.url)))
-        offer_mapping = {"properties": {"stock": {"type": "long"}, "html": {"type": "text", "index": False}}}
-        definition = {"mappings": {"properties": {"offer": offer_mapping}}}
-        self.assertEqual(connection.send_request(Request("PUT", "/shop", definition)).status, 200)
-        script = "if (ctx._source.offer.stock > 0) ctx._source.offer.stock -= 1"
-        source = {"offer": {"stock": 9, "html": "x" * (2 << 20)}}
-        lines: list[Json] = []
-        for key in range(56):
-            self.assertEqual(connection.send_request(Request("PUT", f"/shop/_doc/{key}", source)).status, 201)
-            lines += [{"update": {"_id": str(key)}}, {"script": script}]
-        self.assertEqual(connection.send_request(Request("PUT", "/shop/_doc/last", {"offer": {}})).status, 201)
-        lines += [{"update": {"_id": "last"}}, {"script": "ctx._source.discount = 9.99"}]
-        response = connection.send_request(Request("POST", "/shop/_bulk", lines))
-        self.assertEqual(response.status, 200, response.body)
-        check_promise(response.body["items"][-1]["update"]["status"], 200)
 
 
 class NewStandbyTest(unittest.TestCase):

@@ -13,7 +13,7 @@ use crate::json::{
     JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text,
     mask_surrogates, unmask_surrogates,
 };
-use crate::mapping::METADATA_FIELDS;
+use crate::mapping::{METADATA_FIELDS, RESERVED_SOURCE_NAME};
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
 use crate::value::{create_dotted_key_error, extract_charged_values};
@@ -307,6 +307,11 @@ fn read_members(
             unmapped_names.push(name);
             return Ok(());
         };
+        if name == RESERVED_SOURCE_NAME && semantics >= SemanticsVersion::V3 {
+            return Err(Error::invalid_request(format!(
+                "field name [{name}] is reserved"
+            )));
+        }
         let word = &mut seen_members[usize::from(member_id / 64)];
         let bit = 1 << (member_id % 64);
         if *word & bit != 0 {

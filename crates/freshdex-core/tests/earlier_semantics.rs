@@ -61,3 +61,21 @@ fn empty_object_refuses_a_scalar_and_null_yields_to_a_dotted_key_only_from_versi
         assert_eq!([V2, V3].map(is_accepted), expected, "{json}");
     }
 }
+
+#[test]
+fn reserved_copy_source_is_refused_only_from_version_3() {
+    let body = br#"{"mappings":{"dynamic":"strict","properties":{"all":{"type":"keyword"}},
+        "dynamic_templates":[{"colors":{"match":"color","mapping":{"copy_to":"all"}}}]}}"#;
+    let schema = parse_index_definition("shop", body).unwrap().schema;
+    let is_accepted = |semantics| {
+        let reader = &mut JsonReader::new(r#"{"\ufdd1copy_to":"red"}"#);
+        read_versioned_document(
+            &schema,
+            semantics,
+            reader,
+            &mut MembersEncoder::new(&mut Vec::new()),
+        )
+        .is_ok()
+    };
+    assert_eq!([V2, V3].map(is_accepted), [true, false]);
+}

@@ -1,5 +1,6 @@
 //! Reads the rows that decide which values of a batch's updates are mapped.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -20,7 +21,12 @@ pub async fn read_stored_rows(
     request: &RowRequest,
 ) -> Result<Arc<StoredRows>> {
     let mut keys = Vec::from_iter(request.keys.iter().cloned());
-    keys.sort_by_cached_key(|key| !request.scripted_keys.contains(key));
+    keys.sort_by_cached_key(|key| {
+        Reverse((
+            request.priorities.get(key),
+            request.scripted_keys.contains(key),
+        ))
+    });
     let needs_sources = request.needs_whole_sources || !request.member_names.is_empty();
     let includes = Vec::from_iter(
         (request.member_names.iter())

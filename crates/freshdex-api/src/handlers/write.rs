@@ -26,7 +26,9 @@ use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
 use crate::route::{Endpoint, Route};
 use crate::scheduler::defer_completion;
-use crate::write::{Action, ActionMetadata, Batch, BatchResult, Bulk, ResponseFormat, Target};
+use crate::write::{
+    Action, ActionMetadata, Batch, BatchResult, Bulk, ItemDecisions, ResponseFormat, Target,
+};
 
 /// Writing one item of a response takes as long as parsing about this many bytes.
 const RESPONSE_ITEM_COST_BYTES: usize = 32;
@@ -225,6 +227,7 @@ pub async fn write_document(
     let requires_alias = request.parameters.get_flag("require_alias")?;
     let mut lookup = IndexLookup::default();
     let mut stored_rows = None;
+    let mut decisions = ItemDecisions::default();
     let mut ignores_prediction = false;
     loop {
         let index = lookup.resolve_index(api, Some(name), Access::Write).await;
@@ -234,6 +237,7 @@ pub async fn write_document(
         let mut batch = Batch::new(create_target(api, name, &index), body_bytes, 1);
         let cost_bytes = stored_rows.as_ref().map_or(body_bytes, |_| usize::MAX);
         batch.new_fields.use_stored_rows(stored_rows);
+        batch.use_decisions(decisions);
         batch.new_fields.ignores_prediction = ignores_prediction;
         if let Err(error) = metadata.check_alias(requires_alias, name, batch.get_index_name()) {
             metadata.set_error(error);
@@ -257,6 +261,7 @@ pub async fn write_document(
             .new_fields
             .get_stored_rows()
             .filter(|_| !has_changed_row);
+        decisions = batch.new_fields.take_decisions();
         metadata.error = None;
     }
 }
@@ -327,6 +332,7 @@ async fn prepare_index(
                 return Ok(index);
             }
             api.service.add_new_fields(index.id, documents).await?;
+            batch.new_fields.confirm_decisions();
         }
         Err(error) => {
             let may_create = error.status == StatusCode::NOT_FOUND && batch.needs_index;
@@ -335,7 +341,7 @@ async fn prepare_index(
             }
         }
     }
-    Err(Error::outdated_definition(name).into())
+    Err(Error::outdated_definition(batch.get_index_name()).into())
 }
 
 pub async fn commit_batch(

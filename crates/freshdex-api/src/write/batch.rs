@@ -18,10 +18,10 @@ use freshdex_core::operation::{
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 
-use super::dry_run::ItemRequest;
+use super::dry_run::{ItemRequest, UpsertResult};
 use super::new_fields::NewFields;
 use super::update::{EncodingResult, UpdateForm, encode_update};
-use super::{Action, ActionMetadata};
+use super::{Action, ActionMetadata, ItemDecisions};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
 
@@ -130,6 +130,14 @@ impl Batch {
         }
     }
 
+    /// `decisions` are from the previous parse of the same request.
+    pub fn use_decisions(&mut self, mut decisions: ItemDecisions) {
+        if let Target::Index(definition, _) = &self.target {
+            decisions.start_parse(&definition.schema);
+            self.new_fields.decisions = decisions;
+        }
+    }
+
     pub fn writes_to(&self, index_name: &str) -> bool {
         matches!(&self.target, Target::Index(definition, _) if definition.name == index_name)
     }
@@ -232,9 +240,11 @@ impl Batch {
             condition,
             source,
             semantics,
+            upsert_result: UpsertResult::Unknown,
         };
-        let encode =
-            |schema: &Schema, form| encode_item(&mut buffer.encoded, schema, metadata, item, form);
+        let encode = |schema: &Schema, item: ItemRequest<'_>, form| {
+            encode_item(&mut buffer.encoded, schema, metadata, item, form)
+        };
         let form = self
             .new_fields
             .encode_item(&definition.schema, item, encode)?;
@@ -292,6 +302,7 @@ fn check_update_syntax(
         condition,
         source,
         semantics: SemanticsVersion::CURRENT,
+        upsert_result: UpsertResult::Unknown,
     };
     match encode_update(
         &mut Vec::new(),

@@ -8,7 +8,7 @@ use freshdex_core::json::decode_text;
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{Error, IndexDefinition};
 
-use super::{Action, ActionMetadata, Batch, StoredRows, Target};
+use super::{Action, ActionMetadata, Batch, ItemDecisions, StoredRows, Target};
 use crate::access::create_forbidden_error;
 use crate::error::ApiError;
 use crate::limits::{
@@ -40,6 +40,8 @@ pub struct Bulk {
     kept_batch_count: usize,
     /// The rows that were read for the batches that [`Self::restart_parse`] has dropped, by index name.
     stored_rows: BTreeMap<String, Arc<StoredRows>>,
+    /// The decisions of the same batches, by index name.
+    decisions: BTreeMap<String, ItemDecisions>,
     item_count: usize,
     position: LinePosition,
 }
@@ -93,6 +95,9 @@ impl Bulk {
         batch.may_refuse_request = self.kept_batch_count == 0;
         let stored_rows = self.stored_rows.get(batch.get_index_name());
         batch.new_fields.use_stored_rows(stored_rows.cloned());
+        if let Some(decisions) = self.decisions.remove(batch.get_index_name()) {
+            batch.use_decisions(decisions);
+        }
         self.batch_indexes.insert(index_name, self.batches.len());
         self.batches.push(batch);
         true
@@ -107,7 +112,7 @@ impl Bulk {
     /// Drops the batches whose position fails `is_kept`, so that their items are parsed again.
     pub fn restart_parse(&mut self, is_kept: impl Fn(usize) -> bool) {
         let previous = std::mem::take(self);
-        for (batch_index, batch) in previous.batches.into_iter().enumerate() {
+        for (batch_index, mut batch) in previous.batches.into_iter().enumerate() {
             if is_kept(batch_index) {
                 for (name, _) in previous
                     .batch_indexes
@@ -117,9 +122,13 @@ impl Bulk {
                     self.batch_indexes.insert(name.clone(), self.batches.len());
                 }
                 self.batches.push(batch);
-            } else if let Some(stored_rows) = batch.new_fields.get_stored_rows() {
-                self.stored_rows
-                    .insert(batch.get_index_name().to_owned(), stored_rows);
+            } else {
+                let name = batch.get_index_name().to_owned();
+                if let Some(stored_rows) = batch.new_fields.get_stored_rows() {
+                    self.stored_rows.insert(name.clone(), stored_rows);
+                }
+                self.decisions
+                    .insert(name, batch.new_fields.take_decisions());
             }
         }
         self.kept_batch_count = self.batches.len();
@@ -200,6 +209,7 @@ impl Bulk {
                     let reason = "restoring a row that precedes its mapping or exceeds the size limit needs role [admin]";
                     metadata.error = Some(Box::new(create_forbidden_error(reason.to_owned())));
                 }
+                batch.new_fields.item_position = self.item_count;
                 batch.push_item(&metadata, source)?;
             }
             match self.runs.last_mut() {

@@ -16,10 +16,22 @@ use freshdex_core::{ErrorKind, Result, Schema, Version};
 use freshdex_flow::Credit;
 use freshdex_script::{Interpreter, RowMetadata};
 
+use super::patch_merger::PatchMerger;
 use super::{Action, InlineScript, RowRequest, validate_document};
 
 /// After this many bytes of rows and of scripts' work, the further items of a batch are evaluated without sources.
 const MAX_WORK_BYTES: usize = 128 << 20;
+/// What each level of [`RowPriority`] adds to that limit for the items of its rows.
+const PRIORITY_WORK_BYTES: usize = 32 << 20;
+
+/// Decides whose scripts are evaluated if not all rows of a batch fit into the limits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RowPriority {
+    /// An earlier parse has skipped a script of the row whose prediction has a new field.
+    Predicted = 1,
+    /// It was also the first such script with its text.
+    FirstPredicted = 2,
+}
 
 /// Rows that were read after the request's arrival.
 pub struct StoredRows {
@@ -45,6 +57,17 @@ pub(super) struct ItemRequest<'a> {
     /// The `doc_as_upsert` of an update whose body has none.
     pub is_patch_upserted: bool,
     pub semantics: SemanticsVersion,
+    pub upsert_result: UpsertResult<'a>,
+}
+
+/// What an earlier parse has found a scripted upsert to do if its row is missing.
+#[derive(Clone, Copy, Default)]
+pub(super) enum UpsertResult<'a> {
+    #[default]
+    Unknown,
+    /// This JSON is sent as a plain `upsert`, so the script runs only on an existing row.
+    Created(&'a str),
+    Discarded,
 }
 
 #[derive(Clone)]
@@ -80,11 +103,28 @@ pub(super) struct Evaluation {
     new_state: RowState,
 }
 
+impl Evaluation {
+    /// Returns whether there is no row after the item.
+    pub fn is_row_missing(&self) -> bool {
+        matches!(self.new_state, RowState::Missing { .. })
+    }
+
+    /// Returns whether the item creates a row whose source is known.
+    pub fn creates_known_row(&self) -> bool {
+        matches!(self.outcome, Outcome::Applied { has_row: false, .. })
+            && matches!(&self.new_state, RowState::Exists(row) if !row.source_json.is_empty())
+    }
+}
+
 pub(super) struct DryRun {
     pub stored_rows: Arc<StoredRows>,
     /// For each key, its last valid item's index and the state after that.
     states: BTreeMap<String, (usize, RowState)>,
     work_bytes: usize,
+    /// The limit of `work_bytes` for the last evaluated item.
+    max_work_bytes: usize,
+    /// Whether the limits have kept the script of that item from running.
+    pub has_skipped_script: bool,
 }
 
 /// The members of an update body that can add fields.
@@ -93,7 +133,7 @@ pub(super) struct UpdateParts<'v, 'a> {
     pub upsert: Option<&'v JsonValue<'a>>,
     pub script: Option<&'v JsonValue<'a>>,
     pub is_patch_upserted: bool,
-    is_upsert_scripted: bool,
+    pub is_upsert_scripted: bool,
     detects_noop: bool,
 }
 
@@ -136,10 +176,16 @@ impl DryRun {
             stored_rows,
             states: BTreeMap::new(),
             work_bytes: 0,
+            max_work_bytes: MAX_WORK_BYTES,
+            has_skipped_script: false,
         }
     }
 
     pub fn evaluate_item(&mut self, schema: &Schema, item: ItemRequest<'_>) -> Evaluation {
+        let priority = self.stored_rows.request.priorities.get(item.key);
+        self.max_work_bytes = MAX_WORK_BYTES
+            + priority.map_or(0, |&priority| priority as usize * PRIORITY_WORK_BYTES);
+        self.has_skipped_script = false;
         self.evaluate_known_row(schema, item).unwrap_or(Evaluation {
             outcome: Outcome::Unknown,
             new_state: RowState::Unknown,
@@ -181,7 +227,7 @@ impl DryRun {
         let outcome = self.evaluate_item(schema, item).outcome;
         self.work_bytes = work_bytes;
         match outcome {
-            Outcome::Applied { written_json, .. } if work_bytes <= MAX_WORK_BYTES => {
+            Outcome::Applied { written_json, .. } if work_bytes <= self.max_work_bytes => {
                 Some(written_json)
             }
             _ => None,
@@ -220,7 +266,7 @@ impl DryRun {
     fn evaluate_known_row(&mut self, schema: &Schema, item: ItemRequest<'_>) -> Option<Evaluation> {
         let mut state = self.get_state(item.key);
         if let RowState::Exists(row) = &mut state
-            && self.work_bytes > MAX_WORK_BYTES
+            && self.work_bytes > self.max_work_bytes
         {
             row.source_json.clear();
         }
@@ -302,6 +348,9 @@ impl DryRun {
         row: Option<&Row>,
     ) -> Option<Change> {
         let Some(row) = row else {
+            if let UpsertResult::Created(json) = item.upsert_result {
+                return Some(create_replacement(schema, json.to_owned()));
+            }
             let document = create_stored_form(schema, &parts.upsert?.to_string());
             return match parts.script.filter(|_| parts.is_upsert_scripted) {
                 Some(script) => self.run_script(schema, item, script, &document, None),
@@ -327,11 +376,12 @@ impl DryRun {
                 implied_objects: nest_dotted_keys(schema, &mut patch),
                 patch_bytes: patch_json.len(),
                 work_bytes: self.work_bytes + source_json.len(),
+                max_work_bytes: self.max_work_bytes,
                 has_changed: !parts.detects_noop,
             };
             merger.merge_value(&mut source, &patch, "");
             self.work_bytes = merger.work_bytes;
-            if self.work_bytes <= MAX_WORK_BYTES {
+            if self.work_bytes <= self.max_work_bytes {
                 if !merger.has_changed {
                     return Some(Change::Noop { patch_json });
                 }
@@ -352,7 +402,8 @@ impl DryRun {
         source_json: &str,
         document_version: Option<u64>,
     ) -> Option<Change> {
-        if source_json.is_empty() || self.work_bytes > MAX_WORK_BYTES {
+        if source_json.is_empty() || self.work_bytes > self.max_work_bytes {
+            self.has_skipped_script = true;
             // Apply refuses a result with a field that no other item has added, and the client repeats the item.
             return Some(Change::Write {
                 written_json: "{}".to_owned(),
@@ -442,56 +493,4 @@ fn create_stored_form(schema: &Schema, json: &str) -> String {
     };
     nest_dotted_keys(schema, &mut source);
     source.to_string()
-}
-
-/// Like [`JsonValue::merge_patch`], but an object that only dotted keys have named applies to each object of an array.
-struct PatchMerger {
-    implied_objects: Vec<String>,
-    patch_bytes: usize,
-    /// The result is incomplete once this exceeds [`MAX_WORK_BYTES`].
-    work_bytes: usize,
-    has_changed: bool,
-}
-
-impl PatchMerger {
-    fn merge_value<'a>(&mut self, value: &mut JsonValue<'a>, patch: &JsonValue<'a>, path: &str) {
-        if !self.merge_objects(value, patch, path) && value != patch {
-            self.has_changed = true;
-            *value = patch.clone();
-        }
-    }
-
-    /// Returns whether `value` has an object that takes `patch`.
-    fn merge_objects<'a>(
-        &mut self,
-        value: &mut JsonValue<'a>,
-        patch: &JsonValue<'a>,
-        path: &str,
-    ) -> bool {
-        match (value, patch) {
-            _ if self.work_bytes > MAX_WORK_BYTES => true,
-            (JsonValue::Object(members), JsonValue::Object(patches)) => {
-                let mut patches =
-                    BTreeMap::from_iter(patches.iter().map(|(key, patch)| (key.clone(), patch)));
-                for (key, value) in members.iter_mut() {
-                    if let Some(patch) = patches.remove(&*key) {
-                        self.work_bytes += path.len();
-                        self.merge_value(value, patch, &format!("{path}.{key}"));
-                    }
-                }
-                self.has_changed |= !patches.is_empty();
-                members.extend(patches.into_iter().map(|(key, patch)| (key, patch.clone())));
-                true
-            }
-            (JsonValue::Array(elements), _)
-                if self.implied_objects.iter().any(|other| *other == path[1..]) =>
-            {
-                self.work_bytes += elements.len() * self.patch_bytes;
-                (elements.iter_mut()).fold(false, |is_found, element| {
-                    is_found | self.merge_objects(element, patch, path)
-                })
-            }
-            _ => false,
-        }
-    }
 }

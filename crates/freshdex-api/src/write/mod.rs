@@ -3,17 +3,21 @@
 mod action;
 mod batch;
 mod bulk;
+mod decisions;
 mod dry_run;
 mod new_fields;
+mod patch_merger;
 mod response;
+mod row_request;
 mod script;
 mod update;
 
 pub use action::{Action, ActionMetadata};
 pub use batch::{Batch, Target};
 pub use bulk::{Bulk, parse_bulk};
+pub use decisions::ItemDecisions;
 pub use dry_run::StoredRows;
-pub use new_fields::RowRequest;
 pub use response::{BatchResult, ResponseFormat};
+pub use row_request::RowRequest;
 pub use script::InlineScript;
 pub use update::validate_document;

@@ -7,7 +7,7 @@
 //! again, and a [`DryRun`] selects the values to map. The update is then sent in an [`UpdateForm`] that fails, and changes
 //! nothing, if the row has changed so that it would write an unmapped value.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshdex_core::document::check_document_size;
@@ -15,66 +15,29 @@ use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
 use freshdex_core::operation::Condition;
 use freshdex_core::{ErrorKind, Result, Schema};
-use freshdex_script::Script;
 
 use super::batch::SourceError;
+use super::decisions::{Decision, ItemDecisions};
 use super::dry_run::{DryRun, ItemRequest, Outcome, StoredRows, UpdateParts};
 use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
-use super::{Action, InlineScript};
+use super::{Action, InlineScript, RowRequest};
 
 /// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
 const MAX_STORED_PATH_BYTES: usize = 1024;
 const MAX_STORED_PATH_COUNT: usize = 1 << 16;
 
-/// Beyond this many members, whole sources are read.
-const MAX_READ_MEMBER_COUNT: usize = 64;
-
 /// The limit of [`NewFields::find_stable_result`].
 const MAX_MAPPING_ROUND_COUNT: usize = 4;
 
-type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, UpdateForm) -> EncodingResult;
-
-/// The rows that must be read before a batch is parsed again.
-#[derive(Clone, Default, PartialEq)]
-pub struct RowRequest {
-    pub keys: BTreeSet<String>,
-    /// Those of `keys` that a script with an unmapped value changes. Their sources are read first.
-    pub scripted_keys: BTreeSet<String>,
-    /// The members that the batch's scripts use.
-    pub member_names: BTreeSet<String>,
-    pub needs_whole_sources: bool,
-    /// Whether the versions of remembered deletes can decide what an item writes.
-    pub needs_deletes: bool,
-}
-
-impl RowRequest {
-    fn add_script(&mut self, schema: &Schema, item: ItemRequest<'_>, script: &Script) {
-        // The version depends on earlier deletes, and on whether an earlier patch is a `noop`.
-        if item.index > 0 && item.source.contains("_version") {
-            self.needs_deletes = true;
-            self.needs_whole_sources = true;
-        }
-        // No source has this member, so a script that names none runs on an empty object.
-        if self.member_names.is_empty() {
-            self.member_names.insert("_id".to_owned());
-        }
-        match script.list_used_members(schema) {
-            Some(names) if self.member_names.len() <= MAX_READ_MEMBER_COUNT => {
-                for name in names {
-                    if !self.member_names.contains(name) {
-                        self.member_names.insert(name.to_owned());
-                    }
-                }
-            }
-            _ => self.needs_whole_sources = true,
-        }
-    }
-}
+type ItemEncoder<'a> = &'a mut dyn FnMut(&Schema, ItemRequest<'_>, UpdateForm) -> EncodingResult;
 
 #[derive(Default)]
 pub struct NewFields {
     /// Whether apply has found a new field that the prediction of the batch's only item, a script, had missed.
     pub ignores_prediction: bool,
+    /// The position of the current item in its request.
+    pub(super) item_position: usize,
+    pub(super) decisions: ItemDecisions,
     extended_schema: Option<Box<Schema>>,
     /// One element per item that adds a field.
     pub documents: Vec<Vec<NewField>>,
@@ -118,18 +81,49 @@ impl NewFields {
             .take_if(|request| !request.keys.is_empty() && previous != Some(request))
     }
 
+    /// Is called once the cluster has received `documents`. The next parse then keeps the results of this one.
+    pub fn confirm_decisions(&mut self) {
+        self.decisions.confirm_parse(self.extended_schema.take());
+    }
+
+    pub fn take_decisions(&mut self) -> ItemDecisions {
+        std::mem::take(&mut self.decisions)
+    }
+
     /// Calls `encode` with a schema that maps the values that `item` writes.
     #[inline]
     pub(super) fn encode_item(
         &mut self,
         schema: &Schema,
         item: ItemRequest<'_>,
-        mut encode: impl FnMut(&Schema, UpdateForm) -> EncodingResult,
+        mut encode: impl FnMut(&Schema, ItemRequest<'_>, UpdateForm) -> EncodingResult,
+    ) -> Result<UpdateForm, SourceError> {
+        match self.decisions.find_decision(self.item_position).cloned() {
+            Some(Decision::Invalid(error)) => return Err(SourceError::Item(error)),
+            Some(Decision::Refused) | None => {}
+            Some(decision) => {
+                let item = decision.apply_to_item(item);
+                // The result of a script may have conflicting spellings of a key, unlike an `upsert`.
+                if let Ok(form) = self.encode_undecided_item(schema, item, &mut encode) {
+                    return Ok(form);
+                }
+            }
+        }
+        self.encode_undecided_item(schema, item, encode)
+    }
+
+    #[inline]
+    fn encode_undecided_item(
+        &mut self,
+        schema: &Schema,
+        item: ItemRequest<'_>,
+        mut encode: impl FnMut(&Schema, ItemRequest<'_>, UpdateForm) -> EncodingResult,
     ) -> Result<UpdateForm, SourceError> {
         let result = match self.ignores_prediction {
             true => Err(create_prediction_error()),
             false => encode(
                 self.extended_schema.as_deref().unwrap_or(schema),
+                item,
                 UpdateForm::Mapped,
             ),
         };
@@ -161,15 +155,27 @@ impl NewFields {
         encode: ItemEncoder<'_>,
     ) -> Result<UpdateForm, SourceError> {
         let is_mapped = result.is_ok();
+        let has_unmapped_value = is_unmapped(&result);
+        let was_refused = matches!(
+            self.decisions.find_decision(self.item_position),
+            Some(Decision::Refused)
+        );
         // An invalid value fails an update only if it is written.
-        let depends_on_row = is_unmapped(&result)
-            || matches!(result, Err(SourceError::Item(_))) && has_unused_part(item);
+        let depends_on_row = has_unmapped_value
+            || matches!(result, Err(SourceError::Item(_)))
+                && (was_refused || has_unused_part(item));
         if !depends_on_row || self.request_row(schema, item) {
             result?;
         }
         let mut dry_run = self.dry_run.take();
         let form = self.map_item(schema, item, is_mapped, dry_run.as_deref_mut(), encode);
         self.dry_run = dry_run;
+        if let Err(SourceError::Item(error)) = &form
+            && has_unmapped_value
+            && !error.is_unmapped_field()
+        {
+            (self.decisions).record_decision(self.item_position, Decision::Invalid(error.clone()));
+        }
         form
     }
 
@@ -186,12 +192,21 @@ impl NewFields {
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
         let evaluation =
             (dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
+        if let Some((request, dry_run)) = self.row_request.as_mut().zip(dry_run.as_ref())
+            && dry_run.has_skipped_script
+            && !is_mapped
+        {
+            request.add_skipped_script(current_schema, item);
+        }
         let stable_json = match (&evaluation, &mut dry_run) {
             (Some(evaluation), Some(dry_run)) if !is_mapped && has_script(item) => {
                 self.find_stable_result(schema, item, &evaluation.outcome, dry_run)
             }
             _ => None,
         };
+        let decision = (evaluation.as_ref().filter(|_| !is_mapped)).and_then(|evaluation| {
+            Decision::from_evaluation(item, evaluation, stable_json.as_deref())
+        });
         let form = match evaluation
             .as_ref()
             .map(|evaluation| &evaluation.outcome)
@@ -203,11 +218,12 @@ impl NewFields {
                 |schema, new_fields| add_all_fields(schema, item, new_fields),
                 |schema| {
                     let schema = schema.map_err(SourceError::from_invalid_document)?;
-                    encode(schema, UpdateForm::Whole).map(|_| UpdateForm::Whole)
+                    encode(schema, item, UpdateForm::Whole).map(|_| UpdateForm::Whole)
                 },
             )?,
             Some(Outcome::Refused) => encode_mapped_parts(
                 self.extended_schema.as_deref().unwrap_or(schema),
+                item,
                 UpdateForm::from_failing_condition(item.condition),
                 encode,
             )?,
@@ -217,13 +233,7 @@ impl NewFields {
             }) => self.extend_schema(
                 schema,
                 |schema, new_fields| {
-                    let final_json = match dry_run.as_mut().filter(|_| !has_row) {
-                        Some(dry_run) if stable_json.is_none() => {
-                            dry_run.map_dotted_input(schema, item, written_json, new_fields)?
-                        }
-                        _ => stable_json,
-                    };
-                    let written_json = final_json.as_ref().unwrap_or(written_json);
+                    let written_json = stable_json.as_ref().unwrap_or(written_json);
                     schema.add_fields_of(&JsonValue::parse_source(written_json)?, new_fields)?;
                     match new_fields.is_empty() {
                         true => Ok(()),
@@ -237,17 +247,30 @@ impl NewFields {
                         false if has_unused_part(item) => UpdateForm::WithoutPatch,
                         false => UpdateForm::Whole,
                     };
-                    encode_mapped_parts(schema, form, encode)
+                    // The input of a scripted upsert need not fit the fields of its result.
+                    encode_mapped_parts(schema, item, form, encode).or_else(|error| match &decision
+                    {
+                        Some(decision @ Decision::Upsert(_)) => {
+                            encode_mapped_parts(schema, decision.apply_to_item(item), form, encode)
+                        }
+                        _ => Err(error),
+                    })
                 },
             )?,
         };
         if let Some((dry_run, mut evaluation)) = dry_run.zip(evaluation) {
             // The item's own objects change the stored form of its dotted keys.
             if self.documents.len() > document_count {
+                let item = decision
+                    .as_ref()
+                    .map_or(item, |decision| decision.apply_to_item(item));
                 evaluation =
                     dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
             }
             dry_run.record_item(item, evaluation);
+        }
+        if let Some(decision) = decision {
+            self.decisions.record_decision(self.item_position, decision);
         }
         Ok(form)
     }
@@ -437,11 +460,12 @@ fn has_unused_part(item: ItemRequest<'_>) -> bool {
 /// Encodes an update whole, or in `partial_form` if it has an unmapped or an invalid value.
 fn encode_mapped_parts(
     schema: &Schema,
+    item: ItemRequest<'_>,
     partial_form: UpdateForm,
     encode: ItemEncoder<'_>,
 ) -> Result<UpdateForm, SourceError> {
-    match encode(schema, UpdateForm::Whole) {
-        Err(SourceError::Item(_)) => encode(schema, partial_form).map(|_| partial_form),
+    match encode(schema, item, UpdateForm::Whole) {
+        Err(SourceError::Item(_)) => encode(schema, item, partial_form).map(|_| partial_form),
         result => result.map(|_| UpdateForm::Whole),
     }
 }

@@ -90,13 +90,18 @@ impl InlineScript {
     /// Returns whether the script may add a field to a dynamic mapping.
     pub fn may_add_field(&self, schema: &Schema, semantics: SemanticsVersion) -> bool {
         schema.may_add_fields()
-            && (self.script.is_unpredictable(schema)
-                || match self.script.predict_members(schema, &self.params_json) {
-                    // Another problem of the predicted members can precede a new field.
-                    Ok(json) => json
-                        .is_some_and(|json| validate_document(schema, semantics, &json).is_err()),
-                    Err(_) => true,
-                })
+            && (self.script.is_unpredictable(schema) || self.predicts_new_field(schema, semantics))
+    }
+
+    /// Returns whether a run of all statements on sample values adds a field, or cannot tell.
+    pub(super) fn predicts_new_field(&self, schema: &Schema, semantics: SemanticsVersion) -> bool {
+        match self.script.predict_members(schema, &self.params_json) {
+            // Another problem of the predicted members can precede a new field.
+            Ok(json) => {
+                json.is_some_and(|json| validate_document(schema, semantics, &json).is_err())
+            }
+            Err(_) => true,
+        }
     }
 
     /// Returns a call whose `ctx._now` is the current time.

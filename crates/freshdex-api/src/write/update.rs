@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use freshdex_core::document::{
-    check_document_size, encode_document, read_patch, read_rewritten_row, read_versioned_document,
+    check_document_size, encode_document, encode_unchecked_document, read_patch,
+    read_rewritten_row, read_versioned_document,
 };
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
@@ -18,7 +19,7 @@ use serde::de::IgnoredAny;
 
 use super::ActionMetadata;
 use super::batch::SourceError;
-use super::dry_run::ItemRequest;
+use super::dry_run::{ItemRequest, UpsertResult};
 use super::script::InlineScript;
 use crate::error::ApiError;
 use crate::limits::check_limit;
@@ -97,6 +98,8 @@ struct UpdateOptions<'a> {
     is_patch_upserted: bool,
     /// `scripted_upsert`
     is_upsert_scripted: bool,
+    /// Whether the script is known to create no row from the `upsert`.
+    is_upsert_discarded: bool,
     /// `detect_noop: false`
     is_forced: bool,
     upsert_reader: Option<JsonReader<'a>>,
@@ -122,6 +125,7 @@ pub(super) fn encode_update(
     let operation_offset = output.len();
     let mut options = UpdateOptions {
         form,
+        is_upsert_discarded: matches!(item.upsert_result, UpsertResult::Discarded),
         is_patch_upserted: item.is_patch_upserted,
         source_filter: metadata.source_filter.clone(),
         has_body_condition: metadata.has_body_condition,
@@ -131,6 +135,10 @@ pub(super) fn encode_update(
     encode_operation(output, OperationKind::Update, condition, key, |encoder| {
         options.read_body(schema, semantics, source, encoder)?;
         options.validate_combination(condition)?;
+        if let UpsertResult::Created(json) = item.upsert_result {
+            options.upsert_reader = Some(JsonReader::new(json));
+            options.is_upsert_scripted = false;
+        }
         if let Some(filter) = &options.source_filter {
             check_wildcard_patterns(filter).map_err(|error| SourceError::Item(error.into()))?;
         }
@@ -260,7 +268,11 @@ impl<'a> UpdateOptions<'a> {
             // The document is only the input of the script.
             let start = reader.clone();
             JsonValue::read_value(reader)?;
-            return encode_document(schema, reader.get_text_since(&start).as_bytes(), encoder);
+            let json = reader.get_text_since(&start);
+            return match self.is_upsert_discarded {
+                true => encode_unchecked_document(schema, semantics, json, encoder),
+                false => encode_document(schema, json.as_bytes(), encoder),
+            };
         }
         read_versioned_document(schema, semantics, reader, encoder)
     }

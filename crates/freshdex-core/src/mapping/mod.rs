@@ -14,7 +14,7 @@ pub use self::dynamic::DynamicRules;
 pub use self::field::parse_vector_space;
 pub use self::new_fields::NewField;
 use self::properties::SchemaBuilder;
-pub(crate) use self::properties::check_path_length;
+pub(crate) use self::properties::{RESERVED_SOURCE_NAME, check_path_length};
 pub(crate) use self::settings::find_version_3_setting;
 pub use self::settings::flatten_settings;
 pub use self::settings::{SettingsError, SettingsUpdate};

@@ -14,7 +14,7 @@ const MAX_PATH_LENGTH: usize = 20;
 const MAX_FIELD_NAME_BYTES: usize = 1024;
 const MAX_INPUT_COUNT: usize = 20_000;
 /// A member that stands for the future sources of the templates' `copy_to` targets. Its name starts with a noncharacter.
-const RESERVED_SOURCE_NAME: &str = "\u{fdd1}copy_to";
+pub(crate) const RESERVED_SOURCE_NAME: &str = "\u{fdd1}copy_to";
 
 /// A leaf and one of its `copy_to` targets.
 pub(super) struct CopyRule {

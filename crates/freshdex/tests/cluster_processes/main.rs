@@ -12,6 +12,7 @@ mod fixture;
 mod large_mappings;
 mod membership;
 mod memory_exhaustion;
+mod new_field_order;
 mod overload;
 mod ranking;
 mod released_format;

@@ -1,0 +1,147 @@
+//! A request maps all its new fields before it commits, which must not change the result of an item.
+
+use anyhow::Result;
+use freshdex_check::client::Client;
+use freshdex_check::cluster::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::create_options;
+
+fn format_item(action: &str, key: impl ToString, body: Value) -> String {
+    let item = format!("{}\n{body}\n", json!({action: {"_id": key.to_string()}}));
+    item.replace('$', "ctx._source")
+}
+
+fn format_scripted_upsert(script: &str, upsert: Value) -> String {
+    format_item(
+        "update",
+        1,
+        json!({"script": script, "scripted_upsert": true, "upsert": upsert}),
+    )
+}
+
+/// Returns the status of each item.
+async fn send_bulk(client: &Client, index_name: &str, body: &str) -> Result<Vec<Value>> {
+    let response = client
+        .post_json(&format!("/{index_name}/_bulk"), body)
+        .await?;
+    let items = response["items"].as_array().unwrap().iter();
+    let results = items.flat_map(|item| item.as_object().unwrap().values());
+    Ok(results.map(|result| result["status"].clone()).collect())
+}
+
+/// Sends `bodies` to a new index. Returns the statuses, the source of row 1 and the mapping's properties.
+async fn run_bulks(client: &Client, index_name: &str, bodies: &[String]) -> Result<Value> {
+    let path = format!("/{index_name}");
+    let settings = json!({"settings": {"number_of_shards": 1}});
+    client.send_request(Method::PUT, &path, settings).await?;
+    client.post_json(&format!("{path}/_doc/old"), "{}").await?;
+    let mut statuses = Vec::new();
+    for body in bodies {
+        statuses.extend(send_bulk(client, index_name, body).await?);
+    }
+    let row = client.get_json(&format!("{path}/_doc/1")).await?;
+    let mapping = client.get_json(&format!("{path}/_mapping")).await?;
+    Ok(json!([
+        statuses,
+        row["_source"],
+        mapping[index_name]["mappings"]["properties"]
+    ]))
+}
+
+#[tokio::test]
+async fn bulk_item_is_not_checked_against_the_field_of_a_later_item() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let patch = |key| format_item("update", key, json!({"doc": {"size": "XL"}}));
+    let first_items = [
+        patch("1"),
+        patch("old").replace(r#""_id""#, r#""if_seq_no":99,"if_primary_term":1,"_id""#),
+        format_item("index", 1, json!({"size": [1, 2.5], "color": "red"})),
+        format_scripted_upsert("$.label = $.remove('size')", json!({"size": "XL"})),
+    ];
+    for (number, first_item) in first_items.into_iter().enumerate() {
+        let items = [
+            first_item,
+            format_item("index", 2, json!({"size": 42})),
+            patch("1"),
+        ];
+        assert_eq!(
+            run_bulks(client, &format!("bulk-{number}"), &[items.concat()]).await?,
+            run_bulks(client, &format!("single-{number}"), &items).await?,
+            "{items:?}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn scripted_upsert_maps_exactly_the_dotted_keys_that_it_writes() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let long = json!({"type": "long"});
+    let kept = json!([[201], {"offer": {"price": 7}}, {"offer": {"properties": {"price": long}}}]);
+    let moved = json!([[201], {"total": 7}, {"total": long}]);
+    let offer = json!({"properties": {"price": {"type": "boolean"}}});
+    let replaced = json!([[201], {"offer": {"price": true}}, {"offer": offer}]);
+    let cases = [
+        ("$.remove('offer')", &kept),
+        ("if ($.offer != null) $.total = $.offer.tax.rate", &kept),
+        ("$.total = $.remove('offer.price')", &moved),
+        ("$['offer.price'] = true", &replaced),
+        ("$.offer = 5", &json!([[400], null, null])),
+    ];
+    for (number, (script, expected)) in cases.into_iter().enumerate() {
+        let item = format_scripted_upsert(script, json!({"offer.price": 7}));
+        let (name, body) = (format!("single-{number}"), item.lines().last().unwrap());
+        run_bulks(client, &name, &[]).await?;
+        let result = client.post_json(&format!("/{name}/_update/1"), body).await;
+        assert_eq!(result.is_ok(), expected[0][0] == 201, "{script}");
+        let row = client.get_json(&format!("/{name}/_doc/1")).await?;
+        assert_eq!(row["_source"], expected[1], "{script}");
+        let actual = run_bulks(client, &format!("bulk-{number}"), &[item]).await?;
+        assert_eq!(&actual, expected, "{script}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_adds_a_field_after_conditional_scripts_on_large_rows() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties =
+        json!({"offer.stock": {"type": "long"}, "offer.html": {"type": "text", "index": false}});
+    let body = json!({"mappings": {"properties": properties}});
+    client.send_request(Method::PUT, "/shop", body).await?;
+    let source = json!({"offer": {"stock": 9, "html": "x".repeat(2 << 20)}}).to_string();
+    let mut body = String::new();
+    for key in 0..56 {
+        client
+            .post_json(&format!("/shop/_doc/{key}"), &source)
+            .await?;
+        body += &format_item(
+            "update",
+            key,
+            json!({"script": "if ($.offer.stock > 0) $.offer.stock -= 1"}),
+        );
+    }
+    client
+        .post_json("/shop/_doc/last", json!({"offer": {}}))
+        .await?;
+    body += &format_item("update", "last", json!({"script": "$.discount = 9.99"}));
+    body += &format_item(
+        "update",
+        55,
+        json!({"script": "if ($.offer.stock == 8) $.ratio = $.offer.stock / 16.0"}),
+    );
+    assert_eq!(send_bulk(client, "shop", &body).await?, [200; 58]);
+    for query in [json!({"discount": 9.99}), json!({"ratio": 0.5})] {
+        let body = json!({"query": {"term": query}});
+        assert_eq!(client.post_json("/shop/_count", body).await?["count"], 1);
+    }
+    Ok(())
+}
