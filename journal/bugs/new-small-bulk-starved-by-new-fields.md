@@ -1,4 +1,4 @@
-# Other clients' new fields starve a small bulk (open for changes within one round trip)
+# Other clients' new fields starve a small bulk
 
 The scripts tester found that 590 KB of scripts on large rows got 503 after 30 s while another client added unrelated fields, a regression of 4dce815.
 The bulks tester found the same for 1 MB with generated ids on a slow peer link.
@@ -15,4 +15,8 @@ The bulks tester found the same for 1 MB with generated ids on a slow peer link.
 Staging every repeated write was rejected on paper: after a split, thousands of small ones would each get their own batch.
 `small_write_commits_on_a_slow_link_beside_a_stream_of_new_fields` (simulation) failed on 4 of 4 seeds.
 
-**Open.** A change that overtakes a prepare still aborts it, however small that is: `known_issue_batch_in_transit_is_aborted_by_an_unrelated_new_field`.
+**Third fix.** A change that overtakes a prepare aborts it, however small that is. After such an abort of a request that is 5 s old, the gateway asks the coordinator to delay the index's
+mapping changes by three times the attempt's duration, between 1 and 4 s. `write_commits_although_new_fields_overtake_its_prepares` (simulation) failed on 2 of 4 seeds without it.
+It replaces an expected failure that required an owner to accept an older definition, which [was rejected](outage-15-bulk-starved-by-new-fields.md).
+
+While a write starves, mapping changes of its index take up to 4 s longer. Both fixes need cluster version 3. Changes of settings and aliases are not delayed.

@@ -3,11 +3,13 @@
 //! Invariant: each write has the `_seq_no` of the snapshot as its condition, so it never replaces a later write.
 
 mod edit;
+mod interruption;
 mod membership;
 mod progress;
 mod request;
 mod runner;
 
+pub use interruption::{Interruptions, RequestHash, check_repetition, report_failure};
 pub use membership::wait_for_membership;
 pub use progress::Progress;
 pub use request::ChangeByQuery;

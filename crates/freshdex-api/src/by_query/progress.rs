@@ -37,7 +37,7 @@ pub struct Retries {
 }
 
 impl Progress {
-    pub(super) fn count_changed_rows(&self) -> u64 {
+    pub fn count_changed_rows(&self) -> u64 {
         self.updated + self.deleted
     }
 

@@ -58,21 +58,10 @@ pub async fn run_change(
         task,
         membership: MembershipMonitor::new(&*api.service, start_revision),
     };
-    let mut result = tokio::select! {
+    tokio::select! {
         result = runner.run_rounds(&mut *scroll) => result,
         never = runner.membership.poll_coordinator() => never,
-    };
-    let changed_count = task.progress.lock().count_changed_rows();
-    if let Err(error) = &mut result
-        && changed_count > 0
-    {
-        error.reason += &format!(" (after {changed_count} documents were changed)");
-        // Other statuses promise that nothing was applied.
-        if !may_have_applied(error) {
-            error.status = StatusCode::INTERNAL_SERVER_ERROR;
-        }
     }
-    result
 }
 
 /// The client has not opened the snapshot, so its loss is no 404. Another attempt takes a new one.
@@ -90,7 +79,7 @@ fn may_have_applied(error: &ApiError) -> bool {
     )
 }
 
-fn is_refusal(error: &ApiError) -> bool {
+pub(super) fn is_refusal(error: &ApiError) -> bool {
     matches!(
         error.status,
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE

@@ -431,3 +431,25 @@ async fn scroll_whose_snapshot_is_lost_before_its_first_page_opens_another() {
         response.expect_json(expected_status);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fault ends a change by query with 500")]
+async fn known_issue_interrupted_change_by_query_gets_500_until_the_upgrade_is_complete() {
+    let (server, _) = open_scroll().await;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    let request_line = "POST /shop/_delete_by_query?scroll_size=1&requests_per_second=0.001";
+    let change = server.send_request(request_line, r#"{"query":{"match_all":{}},"max_docs":2}"#);
+    let remove_node = async {
+        while server.lock_state().batches.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        server.lock_state().absence_revision = 2;
+    };
+    let (response, removal) = tokio::join!(change, timeout(HANG_TIMEOUT, remove_node));
+    removal.unwrap();
+    response.assert_error(response.status, "after 1 documents");
+    assert_eq!(
+        response.status, 504,
+        "known issue: a fault ends a change by query with 500"
+    );
+}

@@ -63,6 +63,8 @@ pub(crate) enum Administration {
         catalog_version: u64,
         request: Box<Self>,
     },
+    /// From cluster version 3 on. Keeps the mapping of an index unchanged for a while, so that a write can commit.
+    DelayMappingMerges(IndexId, Duration),
 }
 
 impl Administration {
@@ -210,6 +212,10 @@ impl Coordinator {
                     change @ (CatalogChange::AddNewFields { .. } | CatalogChange::MergeMappings { .. }),
                 token,
             } => return self.enqueue_mapping_merge(change, token, sender),
+            Administration::DelayMappingMerges(index_id, delay) => {
+                self.delay_mapping_merges(index_id, delay);
+                return drop(sender.send(Ok(AdministrationReply::Done)));
+            }
             Administration::GetStateUpdate { known_revision } => {
                 let update = Box::new(self.state_sender.create_update(known_revision));
                 return drop(sender.send(Ok(AdministrationReply::StateUpdate(update))));

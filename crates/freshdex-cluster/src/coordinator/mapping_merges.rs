@@ -4,9 +4,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::catalog::CatalogChange;
-use freshdex_core::service::Index;
+use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{IndexDefinition, Result};
 use freshdex_runtime::Pool;
 use tokio::sync::oneshot;
@@ -23,6 +24,8 @@ pub(super) struct MappingMerge {
     change: Arc<CatalogChange>,
     token: u64,
     sender: oneshot::Sender<Result<AdministrationReply>>,
+    /// If set, the merge changes nothing and takes this long.
+    delay: Option<Duration>,
     /// The input of `task`.
     indexes: Vec<Index>,
     /// `None` while an earlier merge has one of the indexes.
@@ -55,6 +58,30 @@ impl Coordinator {
             change: Arc::new(change),
             token,
             sender,
+            delay: None,
+            task: None,
+        });
+        self.start_mapping_merges();
+    }
+
+    /// An index has at most one pending delay, so no merge waits for more than one.
+    pub(super) fn delay_mapping_merges(&mut self, index_id: IndexId, delay: Duration) {
+        let is_delay_of_index = |merge: &MappingMerge| {
+            merge.delay.is_some() && merge.indexes.iter().any(|index| index.id == index_id)
+        };
+        if self.mapping_merges.iter().any(is_delay_of_index) {
+            return;
+        }
+        let change = CatalogChange::AddNewFields {
+            index_id,
+            documents: Vec::new(),
+        };
+        self.mapping_merges.push(MappingMerge {
+            indexes: self.list_merged_indexes(&change).unwrap_or_default(),
+            change: Arc::new(change),
+            token: 0,
+            sender: oneshot::channel().0,
+            delay: Some(delay),
             task: None,
         });
         self.start_mapping_merges();
@@ -85,8 +112,12 @@ impl Coordinator {
             {
                 let indexes = self.list_merged_indexes(&merge.change);
                 merge.indexes = indexes.clone().unwrap_or_default();
-                let change = merge.change.clone();
+                let (change, delay) = (merge.change.clone(), merge.delay);
                 merge.task = Some(StoreTask::spawn(&self.host, |host| async move {
+                    if let Some(delay) = delay {
+                        host.runtime.sleep(delay).await;
+                        return Ok(Vec::new());
+                    }
                     let mut definitions = Vec::new();
                     for index in indexes? {
                         let change = change.clone();

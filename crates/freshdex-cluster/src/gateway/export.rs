@@ -8,7 +8,7 @@ use freshdex_core::{Error, ErrorKind, Result};
 
 use super::Gateway;
 use crate::catalog::NodeId;
-use crate::replica::export::{ExportReply, ExportRequest};
+use crate::replica::export::{ExportReply, ExportRequest, convert_export_fault};
 use crate::rpc::create_reply_error;
 
 impl Gateway {
@@ -26,7 +26,11 @@ impl Gateway {
         let node_id = NodeId(cursor.node_id);
         let start_time = self.runtime.get_time();
         let attempt = || async {
-            self.check_pin_node(node_id, start_time)?;
+            self.check_pin_node(node_id, start_time)
+                .map_err(|error| match error.kind {
+                    ErrorKind::SnapshotLost => convert_export_fault(error),
+                    _ => error,
+                })?;
             self.call_pin_node(node_id, ExportRequest::ReadPage(cursor))
                 .await
         };

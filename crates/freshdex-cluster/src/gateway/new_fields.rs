@@ -2,14 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::catalog::CatalogChange;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::mapping::NewField;
 use freshdex_core::service::{IndexId, Service};
 use freshdex_core::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use super::Gateway;
+use crate::coordinator::administration::Administration;
+
+/// Writes with new fields wait for up to two delays. They stay below this age, so a short delay causes no further one.
+const STARVED_REQUEST_AGE: Duration = Duration::from_secs(5);
+const MIN_MERGE_DELAY: Duration = Duration::from_secs(1);
+const MAX_MERGE_DELAY: Duration = Duration::from_secs(4);
 
 /// Bounds the time that one request takes on the coordinator's control loop.
 const MAX_DOCUMENTS_PER_REQUEST: usize = 1000;
@@ -24,6 +32,21 @@ pub(super) struct FieldQueue {
 }
 
 impl Gateway {
+    /// Lets the next attempts of a starved write commit, after a change of the definition has aborted one.
+    pub(super) async fn delay_new_fields(
+        &self,
+        index_id: IndexId,
+        request_age: Duration,
+        attempt_duration: Duration,
+    ) {
+        if request_age >= STARVED_REQUEST_AGE && self.get_cluster_version() >= ClusterVersion::V3 {
+            // A change that precedes the delay can abort one more attempt.
+            let delay = (attempt_duration * 3).clamp(MIN_MERGE_DELAY, MAX_MERGE_DELAY);
+            let call = self.call_coordinator(Administration::DelayMappingMerges(index_id, delay));
+            self.runtime.run_with_timeout(MIN_MERGE_DELAY, call).await;
+        }
+    }
+
     /// Returns once a request with `documents` has ended. If that was another caller's and failed, this one finds its
     /// fields still missing and calls again.
     pub(super) async fn send_new_fields(

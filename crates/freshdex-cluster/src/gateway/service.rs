@@ -112,7 +112,7 @@ impl Gateway {
             credit.reserve_bytes(size_bytes as u64)?;
         }
         let (reply, receiver) = oneshot::channel();
-        let arrival_time = self.runtime.get_time();
+        let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
@@ -132,10 +132,14 @@ impl Gateway {
             }
         };
         let result = receiver.await;
-        if let (Some(uploads), Ok(Err(error))) = (uploads, &result)
+        if let Ok(Err(error)) = &result
             && error.kind == ErrorKind::OutdatedDefinition
         {
-            self.retain_uploads(uploads);
+            if let Some(uploads) = uploads {
+                self.retain_uploads(uploads);
+            }
+            let attempt_duration = self.runtime.get_elapsed(arrival_time);
+            Box::pin(self.delay_new_fields(index.id, request_age, attempt_duration)).await;
         }
         result.unwrap_or_else(|_| {
             Err(Error::new(

@@ -9,7 +9,7 @@ use freshdex_core::integrity::run_repeatable_read;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::IndexId;
-use freshdex_core::{Error, FieldId, Result, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, FieldId, Result, ShardId, Timestamp};
 use freshdex_query::{Budget, fetch_documents};
 use freshdex_runtime::{Pool, contain_panic};
 use freshdex_shard::Snapshot;
@@ -90,10 +90,10 @@ impl Request for ExportRequest {
                 })?;
                 let job = move || {
                     // A further read error in its files would invalidate the replicas that have been opened since.
-                    snapshot.verify_reads()?;
+                    snapshot.verify_reads().map_err(convert_export_fault)?;
                     let result =
                         contain_panic(|| run_repeatable_read(|| read_page(&snapshot, cursor))?);
-                    snapshot.verify_reads()?;
+                    snapshot.verify_reads().map_err(convert_export_fault)?;
                     result.map_err(Error::internal)?
                 };
                 host.runtime
@@ -133,6 +133,14 @@ impl ReplicaHost {
             multi_valued_fields: field_ids.filter(is_multi_valued).collect(),
         })
     }
+}
+
+/// Converts the error of a snapshot that a fault has made unreadable. After `Unavailable`, clients would retry for minutes.
+pub(crate) fn convert_export_fault(error: Error) -> Error {
+    Error::new(
+        ErrorKind::DeadlineExceeded,
+        format!("{error}; start another export"),
+    )
 }
 
 fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {

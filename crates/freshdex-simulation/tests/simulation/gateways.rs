@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
-use freshdex_core::catalog::{Access, CatalogChange};
+use freshdex_core::catalog::Access;
 use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::pinned_index::PinnedIndex;
@@ -427,6 +427,29 @@ fn snapshot_outlasts_a_pause_for_which_its_node_is_removed() {
 }
 
 #[test]
+fn export_page_times_out_while_its_node_is_absent_and_is_served_after_its_return() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let index = fixture.workload.index.clone();
+        let owner = &fixture.owner;
+        let export =
+            owner.call_node(|node| async move { node.get_service().open_export(&index).await });
+        let cursor = export.await.context("the node is running")??.shards[0].first_cursor;
+        owner.process.pause_process(8 * SECOND);
+        for expected in [Some(ErrorKind::DeadlineExceeded), None] {
+            let gateway = fixture.choose_other_node();
+            let read =
+                gateway.call_node(move |node| async move { node.read_export_page(cursor).await });
+            let error = read.await.context("the node is running")?.err();
+            ensure!(
+                error.as_ref().map(|error| error.kind) == expected,
+                "{error:?}"
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn snapshot_is_reported_as_lost_once_its_node_has_stopped() {
     run_directed(
         4,
@@ -513,32 +536,4 @@ fn drain_does_not_wait_for_a_change_by_query_that_has_ended_during_a_partition()
         let result = tokio::time::timeout(20 * SECOND, drain).await;
         result.context("the drain waits for a change that has ended")
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unrelated new field aborts a batch in transit")]
-fn known_issue_batch_in_transit_is_aborted_by_an_unrelated_new_field() {
-    let is_aborted = std::sync::atomic::AtomicBool::new(false);
-    run_directed(1, TOPOLOGY, async |fixture| {
-        let (gateway, index) = (fixture.choose_other_node(), fixture.workload.index.clone());
-        let change = CatalogChange::MergeMappings {
-            index_names: vec![index.definition.name.clone()],
-            mappings_json: json!({"properties": {"unrelated": {"type": "long"}}}).to_string(),
-        };
-        let machines = [gateway.process.machine, fixture.owner.process.machine];
-        let network = &fixture.workload.cluster.network;
-        for message_type in ["Prepare", "StatusRequests"].map(Some) {
-            let (from, to) = machines.split_at(1);
-            network.add_selective_fault(from, to, message_type, LinkFault::Hold, SECOND / 2);
-        }
-        let write = send_delete(&gateway, index, WriteOrigin::default());
-        let update = gateway.call_node(|node| async move { node.change_catalog(change).await });
-        update.await.context("the node is running")??;
-        is_aborted.store(write.await == Some(ErrorKind::OutdatedDefinition), Relaxed);
-        Ok(())
-    });
-    assert!(
-        !is_aborted.into_inner(),
-        "known issue: an unrelated new field aborts a batch in transit"
-    );
 }

@@ -152,6 +152,20 @@ fn small_write_commits_on_a_slow_link_beside_a_stream_of_new_fields() {
     });
 }
 
+#[test]
+fn write_commits_although_new_fields_overtake_its_prepares() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let slow_machine = create_large_index(fixture).await?;
+        let (from, to) = ([fixture.owner.process.machine], &[slow_machine]);
+        let fault = LinkFault::AddLatency(SECOND / 2);
+        let network = &fixture.workload.cluster.network;
+        for message_type in ["Prepare", "StatusRequests"].map(Some) {
+            network.add_selective_fault(&from, to, message_type, fault, 20 * SECOND);
+        }
+        write_beside_new_fields(fixture, 1).await
+    });
+}
+
 async fn write_beside_new_fields(fixture: &Fixture, row_count: usize) -> Result<()> {
     let add_fields = async {
         for number in 0..30 {

@@ -164,14 +164,74 @@ async fn stopping_node_answers_its_change_by_query_and_its_waits() -> Result<()>
     let (change, wait, stop) = tokio::join!(change, wait, stop);
     stop?;
     let (status, body) = change?;
-    // The official clients repeat a request after 502, 503 and 504.
-    assert_eq!(status, 500, "{body}");
+    assert_eq!(status, 504, "{body}");
     assert!(body.to_string().contains("after 1 documents"), "{body}");
     assert!(
         matches!(wait, Err(freshdex_check::client::Failure::Refused(..))),
         "{wait:?}"
     );
     Ok(())
+}
+
+/// The official clients repeat a request after 504, on any node.
+async fn check_repetition_of_interrupted_update(stopped_node: usize, signal: Signal) -> Result<()> {
+    let (_directory, mut cluster) = start_with_rows(3, &["--drain-timeout=5s"]).await?;
+    let clients = cluster.get_clients().to_vec();
+    let count_prices_from = async |price: u64| {
+        let body = json!({"query": {"range": {"price": {"gte": price}}}});
+        anyhow::Ok(clients[2].post_json("/items/_count", body).await?["count"].clone())
+    };
+    let send_update = |node: usize| {
+        let path = "/items/_update_by_query?scroll_size=1&requests_per_second=1";
+        post_request(
+            clients[node].clone(),
+            path,
+            json!({"script": "ctx._source.price += 1000"}),
+        )
+    };
+    let stop_node = async {
+        wait_until(TIMEOUT, async || {
+            ensure!(count_prices_from(1000).await? != 0, "no row is updated");
+            Ok(())
+        })
+        .await?;
+        cluster.signal_node(stopped_node, signal)
+    };
+    let ((status, body), ()) = tokio::try_join!(send_update(0), stop_node)?;
+    assert_eq!(status, 504, "{body}");
+    wait_until(TIMEOUT, async || {
+        cluster.reap_nodes_except(&[]);
+        ensure!(!cluster.has_node(stopped_node), "the node has not exited");
+        Ok(())
+    })
+    .await?;
+    cluster.start_node(stopped_node)?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    for node in 0..3 {
+        let (status, body) = send_update(node).await?;
+        assert_eq!(status, 504, "{body}");
+        assert!(
+            body.to_string().contains("documents were changed"),
+            "{body}"
+        );
+    }
+    assert_eq!(count_prices_from(2000).await?, 0);
+    let other_update = json!({"script": "ctx._source.price %= 1000"});
+    let response = clients[0]
+        .post_json("/items/_update_by_query", other_update)
+        .await?;
+    assert_eq!(response["total"], ROW_COUNT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn update_by_query_that_loses_its_snapshot_gets_504_and_is_not_repeated() -> Result<()> {
+    check_repetition_of_interrupted_update(1, Signal::KILL).await
+}
+
+#[tokio::test]
+async fn update_by_query_of_a_stopping_node_gets_504_and_is_not_repeated() -> Result<()> {
+    check_repetition_of_interrupted_update(0, Signal::TERM).await
 }
 
 #[tokio::test]

@@ -171,7 +171,11 @@ async fn altered_source_reaches_no_answer_export_or_update_by_query() -> Result<
         fixture.flip_bits(offset, 2)?;
         match fixture.export_rows().await {
             Ok(page) => assert!(page.contains(PRICE), "{page}"),
-            Err(error) => assert_eq!(node_flags, INSUFFICIENT_MEMORY, "{error}"),
+            Err(error) => {
+                assert_eq!(node_flags, INSUFFICIENT_MEMORY, "{error}");
+                let status = error.downcast::<reqwest::Error>()?.status();
+                assert_eq!(status, Some(reqwest::StatusCode::GATEWAY_TIMEOUT));
+            }
         }
         assert_eq!(fixture.read_price().await?, PRICE);
 
