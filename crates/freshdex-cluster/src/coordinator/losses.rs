@@ -49,6 +49,11 @@ impl Losses {
         );
     }
 
+    /// Returns the loss of this very process.
+    pub(super) fn find_loss(&self, member: &NodeDescriptor) -> Option<&Loss> {
+        (self.0.get(&member.name)).filter(|loss| loss.node_id == member.id)
+    }
+
     pub(super) fn take_loss(&mut self, name: &str) -> Option<Loss> {
         self.0.remove(name)
     }

@@ -174,9 +174,11 @@ impl Membership {
                     && now < self.nodes[&other.id].last_heard_time + RESTART_TIMEOUT
             });
             let is_supported = report.supported_versions.contains(&state.cluster_version);
+            // A draining process only returns, because changes by query may still read its snapshots.
+            let own_loss = self.losses.find_loss(member);
             if is_name_in_use
                 || !is_supported
-                || condition.is_draining
+                || (condition.is_draining && own_loss.is_none())
                 || !condition.hears_coordinator
             {
                 return false;
@@ -185,29 +187,13 @@ impl Membership {
             state.add_member(member);
             self.nodes
                 .retain(|node_id, _| state.members.contains_key(node_id));
-            let loss = self.losses.take_loss(&member.name);
-            if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
-                self.returned_nodes.push(member.id);
-            }
-            if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss))
-                && !self.electors.contains(&member.id)
-            {
-                self.restarted_count += 1;
-            }
-            // After a restart of all nodes, no one remembers a loss.
-            let mut former_shards = report.cached_shards.clone();
-            former_shards.retain(|key| is_replica_missing(state, *key));
-            former_shards.extend(loss.into_iter().flat_map(|loss| loss.shards));
-            for key in former_shards {
-                let placement = state
-                    .indexes
-                    .get_mut(&key.index_id)
-                    .map(|index| &mut index.shards[key.shard_id as usize]);
-                if let Some(placement) =
-                    placement.filter(|placement| !placement.has_replica(member.id))
-                {
-                    placement.standbys.push(member.id);
-                }
+            self.returned_nodes
+                .extend(own_loss.map(|loss| loss.node_id));
+            if !condition.is_draining {
+                self.restore_replicas(now, state, report);
+            } else if own_loss.is_some_and(|loss| loss.is_planned) {
+                // `cluster_size` excludes it already.
+                state.draining.insert(member.id);
             }
         }
         let tracker = self.nodes.entry(member.id).or_default();
@@ -231,6 +217,31 @@ impl Membership {
             state.revision += 1;
         }
         true
+    }
+
+    /// Ends the loss of a node that has joined, and makes it a standby of its former shards.
+    fn restore_replicas(&mut self, now: Time, state: &mut ClusterState, report: &Report) {
+        let member = &report.member;
+        let loss = self.losses.take_loss(&member.name);
+        if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss))
+            && !self.electors.contains(&member.id)
+        {
+            self.restarted_count += 1;
+        }
+        // After a restart of all nodes, no one remembers a loss.
+        let mut former_shards = report.cached_shards.clone();
+        former_shards.retain(|key| is_replica_missing(state, *key));
+        former_shards.extend(loss.into_iter().flat_map(|loss| loss.shards));
+        for key in former_shards {
+            let placement = state
+                .indexes
+                .get_mut(&key.index_id)
+                .map(|index| &mut index.shards[key.shard_id as usize]);
+            if let Some(placement) = placement.filter(|placement| !placement.has_replica(member.id))
+            {
+                placement.standbys.push(member.id);
+            }
+        }
     }
 
     /// Returns whether the members have had the time to report to this coordinator.

@@ -278,6 +278,14 @@ fn get_window_bytes(context: &Context, index_id: IndexId) -> usize {
     (MAX_BYTES_IN_FLIGHT * (1.0 - pressure).max(0.0).powi(3)) as usize
 }
 
+/// A node can read a state from the store before the coordinator learns that it is durable. Until then, queries use
+/// the previous definition, or the parents of a split, and would miss an acknowledged write.
+fn is_writable(context: &Context, index_id: IndexId) -> bool {
+    let publication = context.get_publication(index_id);
+    publication.is_writable
+        && Some(publication.definition_version) >= context.state.find_definition_version(index_id)
+}
+
 fn create_abandonment_error() -> Error {
     Error::unavailable("the client closed its connection before the write was sent")
 }
@@ -348,7 +356,7 @@ impl IndexDispatcher {
         let Some(first) = self.queue.front() else {
             return false;
         };
-        context.get_publication(index_id).is_writable
+        is_writable(context, index_id)
             && (self.get_free_window_bytes(context, index_id) > 0 || first.operations.is_none())
             && self.batches.len() < MAX_BATCHES_IN_FLIGHT
             && !self.is_stalled(context)
@@ -532,7 +540,7 @@ impl IndexDispatcher {
     ) {
         let publication = context.get_publication(index_id);
         let is_available =
-            is_catalog_confirmed && publication.is_writable && !self.is_stalled(context);
+            is_catalog_confirmed && is_writable(context, index_id) && !self.is_stalled(context);
         let window_bytes = get_window_bytes(context, index_id);
         let wait_cause = match is_available {
             true => (self.bytes_in_flight >= window_bytes).then_some(WaitCause::FullWindow),

@@ -1,11 +1,11 @@
 //! Changes of mappings and aliases that nodes learn of at different times.
 
 use anyhow::{Context, Result, ensure};
-use freshdex_core::ErrorKind;
 use freshdex_core::catalog::{Access, Alias, AliasAction, AliasOperation, CatalogChange};
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
+use freshdex_core::{ErrorKind, ShardId};
 use freshdex_simulation::catalog_changes::{is_retryable, write_rows};
 use freshdex_simulation::cluster::{Cluster, NodeHandle};
 use freshdex_simulation::mapping_growth::check_mapping_growth;
@@ -332,5 +332,71 @@ fn mapping_and_alias_changes_do_not_wait_for_a_split() {
             "{definition:?}"
         );
         Ok(())
+    });
+}
+
+/// Returns a shard and its owner, which for 10 s reads each state from the store before the coordinator learns that it is durable.
+pub async fn delay_coordinator_states(cluster: &Cluster) -> Result<(ShardId, NodeHandle)> {
+    let (shard_id, owner) = (0..)
+        .zip(cluster.wait_until_green().await?.shards)
+        .filter_map(|(id, shard)| Some((id, cluster.find_node(shard.owner?.parse().ok()?)?)))
+        .find(|(_, owner)| !owner.is_coordinator())
+        .context("incomplete schedule: the coordinator owns every shard")?;
+    cluster.network.add_selective_fault(
+        &cluster.list_machines(),
+        &[owner.process.machine],
+        Some("LeaseHeartbeat"),
+        LinkFault::Lose(1.0),
+        12 * SECOND,
+    );
+    sleep(2 * SECOND).await;
+    let coordinator_machine = find_coordinator(cluster)?.process.machine;
+    cluster.store.add_rule(10 * SECOND, move |request| {
+        (request.machine == coordinator_machine && request.object_kind == ObjectKind::Lease)
+            .then_some(StoreFault::DelayReply(SECOND * 6 / 10))
+    });
+    Ok((shard_id, owner))
+}
+
+#[test]
+fn write_with_a_new_mapping_is_not_acknowledged_before_queries_have_it() {
+    let topology = Topology {
+        shard_count: 2,
+        ..TOPOLOGY
+    };
+    run_directed(8, topology, async |fixture| {
+        let (shard_id, owner) = delay_coordinator_states(&fixture.workload.cluster).await?;
+        let previous = fixture.workload.index.definition.clone();
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![previous.name.clone()],
+            mappings_json: r#"{"dynamic":"false"}"#.to_owned(),
+        };
+        let coordinator = find_coordinator(&fixture.workload.cluster)?;
+        let update = coordinator.call_node(|node| async move { node.change_catalog(change).await });
+        let write = owner.call_node(|node| async move {
+            let mut index = node.find_cached_index(&previous.name).await?;
+            while index.definition.version == previous.version {
+                sleep(SECOND / 100).await;
+                index = node.find_cached_index(&previous.name).await?;
+            }
+            // The row is absent, so the workload's model is unaffected.
+            let key = (0..100)
+                .map(|number| format!("absent{number}"))
+                .find(|key| index.definition.route_key(key) == shard_id)
+                .context("no key belongs to the shard")?;
+            write_rows(&node, &index, OperationKind::Update, &[&key], &json!({})).await?;
+            anyhow::Ok(index.definition)
+        });
+        let written = write.await.context("the node is running")??;
+        let name = written.name.clone();
+        let read = coordinator.call_node(|node| async move { node.find_index(&name).await });
+        let read = read.await.context("the node is running")??.definition;
+        ensure!(
+            read.version == written.version,
+            "stale answer: a query has version {}, and an acknowledged write {}",
+            read.version,
+            written.version
+        );
+        Ok(update.await.context("the node is running")??)
     });
 }

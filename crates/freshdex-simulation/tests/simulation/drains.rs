@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_core::query::Query;
+use freshdex_core::search::SearchRequest;
 use freshdex_core::service::Health;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
@@ -446,6 +448,36 @@ fn health_is_never_red_while_the_coordinator_drains() {
                 );
             }
             stop_result
+        });
+    }
+}
+
+#[test]
+fn change_by_query_outlasts_a_pause_of_the_draining_node_that_it_reads() {
+    for node_count in 2..=5 {
+        let topology = Topology {
+            standby_count: 0,
+            ..create_topology(node_count)
+        };
+        run_directed(SEED_COUNT, topology, async |fixture| {
+            let (gateway, index) = (fixture.choose_other_node(), fixture.workload.index.clone());
+            let pin = gateway.call_node(|node| async move {
+                let pinned = node.get_service().pin_index(&index).await?;
+                pinned.delay_drains().await.map(|()| pinned)
+            });
+            let pinned = pin.await.context("the node is running")??;
+            let change = async {
+                sleep([MILLISECOND, 3 * SECOND][fixture.seed as usize % 2]).await;
+                fixture.owner.process.pause_process(2 * SECOND);
+                sleep(10 * SECOND).await;
+                let search = gateway.call_node(|_| async move {
+                    pinned.search(SearchRequest::new(Query::MatchAll, 1)).await
+                });
+                Ok(search.await.context("the node is running")??)
+            };
+            let stop = fixture.stop_node(fixture.owner.process.machine, 30 * SECOND);
+            tokio::try_join!(stop, change)?;
+            fixture.workload.cluster.wait_until_green().await.map(drop)
         });
     }
 }

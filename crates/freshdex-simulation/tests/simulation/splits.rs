@@ -15,6 +15,7 @@ use freshdex_simulation::workload::Workload;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use crate::catalog_versions::delay_coordinator_states;
 use crate::{SECOND, assert_seeds_pass};
 
 const MACHINE_COUNT: usize = 4;
@@ -433,6 +434,21 @@ fn check_shared_download(restart_nodes: fn(&Cluster)) {
                 "a node has downloaded {downloaded_bytes} bytes of {stored_bytes} stored bytes"
             );
         }
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn children_acknowledge_no_write_before_queries_follow_the_switch() {
+    run_splittable(16, async |_, workload| {
+        let (_, owner) = delay_coordinator_states(&workload.cluster).await?;
+        let split = workload.update_settings(&owner, &json!({"number_of_shards": 8}));
+        for _ in 0..160 {
+            drop(workload.send_write(&owner));
+            drop(workload.send_read(&workload.cluster.choose_gateway().await));
+            sleep(SECOND / 20).await;
+        }
+        split.await.context("the gateway was killed")??;
         workload.restart_and_check().await
     });
 }
