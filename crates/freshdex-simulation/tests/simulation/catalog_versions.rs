@@ -369,7 +369,7 @@ fn write_with_a_new_mapping_is_not_acknowledged_before_queries_have_it() {
         let previous = fixture.workload.index.definition.clone();
         let change = CatalogChange::MergeMappings {
             index_names: vec![previous.name.clone()],
-            mappings_json: r#"{"dynamic":"false"}"#.to_owned(),
+            mappings_json: r#"{"_meta":{"revision":2}}"#.to_owned(),
         };
         let coordinator = find_coordinator(&fixture.workload.cluster)?;
         let update = coordinator.call_node(|node| async move { node.change_catalog(change).await });
