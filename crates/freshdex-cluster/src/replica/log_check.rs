@@ -62,7 +62,8 @@ pub(crate) struct LogRequirements {
     pub(super) cached_position: Option<LogPosition>,
     pub(super) positions: Arc<LogPositions>,
     /// The shards that have a repair marker, or whose log ends before a cached position.
-    repairs: BTreeSet<ShardId>,
+    /// That position is set if the log's owner still runs, and so creates no marker.
+    repairs: BTreeMap<ShardId, Option<LogPosition>>,
     /// Of each shard's manifest.
     sealed_timestamps: Arc<BTreeMap<ShardId, BTreeMap<Epoch, Timestamp>>>,
 }
@@ -117,8 +118,12 @@ impl LogRequirements {
         let objects = list_log_objects(store, &directory, start).await;
         // This includes a shard whose owner still runs, because that owner keeps its part of the lost batches.
         let last_position = positions.find_position(key, &manifest);
-        let needs_repair =
-            is_log_before(&objects, last_position) || find_repair_marker(&objects).is_some();
+        let has_marker = find_repair_marker(&objects).is_some();
+        let needs_repair = has_marker || is_log_before(&objects, last_position);
+        let has_running_owner = !has_marker
+            && manifest.replaced_claim.is_none()
+            && manifest.epoch == index.shards[key.shard_id as usize].epoch;
+        let repair = (key.shard_id, last_position.filter(|_| has_running_owner));
         let records = read_last_records(store, &directory, &objects, start, ends, segment_count);
         let log = decode_log(&records.await?)?;
         let has_operations = (log.prepares.iter())
@@ -134,7 +139,7 @@ impl LogRequirements {
             bounds: log.bounds,
             cached_position: None,
             positions: Arc::default(),
-            repairs: BTreeSet::from_iter(needs_repair.then_some(key.shard_id)),
+            repairs: BTreeMap::from_iter(needs_repair.then_some(repair)),
             sealed_timestamps: Arc::new(
                 [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
             ),
@@ -188,13 +193,16 @@ impl LogRequirements {
 
     /// Fails while another shard's log is being repaired, because the log of `key` may have lost the same batches.
     pub(super) fn check_other_repairs(&self, key: ShardKey) -> Result<()> {
-        match self.repairs.iter().find(|other| **other != key.shard_id) {
-            Some(&shard_id) => Err(Error::unavailable(format!(
-                "the takeover waits for the repair of {}",
-                ShardKey { shard_id, ..key }.to_wal_directory()
-            ))),
+        match self.repairs.keys().find(|other| **other != key.shard_id) {
+            Some(&shard_id) => Err(describe_other_repair(ShardKey { shard_id, ..key })),
             None => Ok(()),
         }
+    }
+
+    /// Returns another shard whose owner still runs, and a segment that follows the end of its log.
+    pub(super) fn find_unmarked_loss(&self, key: ShardKey) -> Option<(ShardKey, LogPosition)> {
+        let mut others = (self.repairs.iter()).filter(|(other, _)| **other != key.shard_id);
+        others.find_map(|(&shard_id, &position)| Some((ShardKey { shard_id, ..key }, position?)))
     }
 
     /// Fails if `content`, which was read from `position` on, commits a batch that another shard's sealed log lacks.
@@ -305,6 +313,11 @@ pub(super) fn describe_repair(loss: &str, marker_path: &str) -> Error {
     ))
 }
 
+pub(super) fn describe_other_repair(other: ShardKey) -> Error {
+    let directory = other.to_wal_directory();
+    Error::unavailable(format!("the takeover waits for the repair of {directory}"))
+}
+
 /// Stores a repair marker as the claimant of `epoch`, and returns `loss` with the instructions for the repair.
 pub(super) async fn start_repair(
     store: &Store,
@@ -374,6 +387,13 @@ pub(super) async fn is_segment_lost(store: &Store, key: ShardKey, position: LogP
     let path = position.to_path(&key.to_wal_directory());
     store.get_object(&path, 0).await.is_none()
         && (list_with_probes(store, key).await).is_some_and(|objects| !is_listed(&objects, &path))
+}
+
+/// Like [`is_segment_lost`], and the listing has no later segment, so the owner has not collected the object.
+pub(super) async fn is_log_end_lost(store: &Store, key: ShardKey, position: LogPosition) -> bool {
+    is_segment_lost(store, key, position).await
+        && (list_with_probes(store, key).await)
+            .is_some_and(|objects| is_log_before(&objects, Some(position)))
 }
 
 /// Returns whether a log that cannot be read from `start` on has lost several segments or its end.

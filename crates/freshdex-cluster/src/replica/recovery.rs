@@ -14,8 +14,8 @@ use futures::FutureExt;
 use super::engine::Engine;
 use super::log_check::{
     LogRequirements, ReplicaPosition, check_repair_marker, confirm_log_listing,
-    create_directory_marker, describe_repair, is_log_lost, is_log_partly_lost, is_segment_lost,
-    start_repair,
+    create_directory_marker, describe_other_repair, describe_repair, is_log_end_lost, is_log_lost,
+    is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
@@ -208,6 +208,15 @@ pub(super) async fn take_over_shard(
                             content.find_end().unwrap_or(position.replay_point),
                         )
                         .await;
+                    return Err(error);
+                }
+                // The marker keeps the takeover waiting if that owner replies late or its log is partly back.
+                if let Some((other, last_position)) = requirements.find_unmarked_loss(key) {
+                    let error = describe_other_repair(other);
+                    if let Some(path) = &content.repair_marker {
+                        return Err(describe_repair(&error.message, path));
+                    }
+                    needs_repair_marker = is_log_end_lost(store, other, last_position).await;
                     return Err(error);
                 }
                 check_repair_marker(&content)?;

@@ -556,3 +556,35 @@ fn takeover_keeps_a_batch_that_a_running_owner_has_committed() {
         check_loss_with_a_running_owner(standby_count);
     }
 }
+
+#[test]
+fn wait_for_the_log_of_a_running_owner_outlasts_a_late_reply_and_a_partial_repair() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 2,
+        standby_count: 0,
+    };
+    run_without_flushes(8, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        fixture.write_batches().await?;
+        cluster.kill_node(fixture.owner.process.machine);
+        let lost_segments = fixture.remove_new_segments(&remaining_objects);
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason("waits for the repair").await?;
+        let (machines, loss) = (&fixture.other_machines, LinkFault::Lose(1.0));
+        (cluster.network).add_selective_fault(machines, machines, Some("Reply"), loss, 10 * SECOND);
+        sleep(15 * SECOND).await;
+        let (running_segments, claimed_segments): (Objects, Objects) =
+            (lost_segments.into_iter()).partition(|(path, _)| path.contains("/1/wal/"));
+        for segment in running_segments.into_iter().chain(claimed_segments) {
+            fixture.put_objects([segment].into());
+            sleep(SECOND).await;
+        }
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        fixture.confirm_repair();
+        sleep(40 * SECOND).await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
