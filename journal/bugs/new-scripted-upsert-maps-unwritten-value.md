@@ -10,7 +10,7 @@ If four rounds do not agree, the first result applies, as in OpenSearch 3.5.
 
 That is so for `ctx._source.remove('offer')`, which keeps the key `offer.price` while that is unmapped, and removes it once it is mapped. At first apply ran the script again, so the unwritten 0 mapped a `long`,
 as it did if the script failed only with the mapped key. The result for a missing row depends on no stored value, so once its fields are added, the gateway now sends it as a plain `upsert`.
-It does the same if only the script's input does not fit the mapping. A request with half of a surrogate pair is still evaluated by apply, because the dry run replaces that.
+It does the same if only the script's input does not fit the mapping, which the applications tester found to be a 400 (`only_the_result_of_a_scripted_upsert_must_fit_the_mapping`). A request with half of a surrogate pair is still evaluated by apply, because the dry run replaces that.
 
 `ctx._source.offer.price = 9.99` with that `upsert` still gets 400 while `offer` is unmapped, because `offer` is `null` for the script.
 

@@ -343,3 +343,20 @@ fn template_copies_from_a_property_and_to_an_unindexed_target() {
         assert!(schema.find_member("color").is_some(), "{mappings}");
     }
 }
+
+#[test]
+fn mapping_with_a_dotted_field_before_its_disabled_parent_can_grow() {
+    let offers = json!({"offers": {"enabled": false}});
+    for members in [
+        r#""offers.price":{"type":"long"},"offers":{"enabled":false}"#.to_owned(),
+        format!(r#""shop.offers.price":{{"type":"long"}},"shop":{{"properties":{offers}}}"#),
+    ] {
+        let body = format!(r#"{{"mappings":{{"properties":{{{members}}}}}}}"#);
+        let definition = parse_index_definition("shop", body.as_bytes()).unwrap();
+        let new_fields = detect_fields(&definition, json!({"size": {"width": 1}}));
+        let definition = definition.add_new_fields(&[new_fields]).unwrap();
+        assert!(definition.schema.find_field("size.width").is_some());
+        let update = json!({"properties": {"size": {"enabled": false}}});
+        assert!(definition.merge_mappings(&update.to_string()).is_err());
+    }
+}

@@ -8,6 +8,7 @@ use http::StatusCode;
 use serde_json::{Value, json};
 
 use super::Request;
+use super::index::submit_definition;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{Response, create_json_response};
@@ -152,7 +153,7 @@ pub(super) async fn create_from_templates(api: &Api, name: &str) -> Result<bool,
     let name = name.to_owned();
     let parse = move || Ok(templates.parse_index_definition(&name, b"")?);
     let definition = api.body_reader.run_sized_work(usize::MAX, parse).await?;
-    match api.service.create_index(definition).await {
+    match submit_definition(api, definition).await {
         // Whatever has become of the index, the write has not been sent.
         Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
             Err(Error::unavailable(error.message).into())

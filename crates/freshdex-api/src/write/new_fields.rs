@@ -43,7 +43,8 @@ pub struct NewFields {
     pub documents: Vec<Vec<NewField>>,
     /// An upper bound for the size of the mapping with `documents`.
     mappings_bytes: usize,
-    /// Whether the coordinator may run an earlier release, which resolves each `copy_to` as it adds the field.
+    /// Whether the coordinator may run an earlier release, which resolves each `copy_to` as it adds the field, and
+    /// applies the limits of a path to the marker of a stored-only field.
     requires_copy_order: bool,
     /// Includes the request of the stored rows. `None` if each update is known to be applied.
     row_request: Option<RowRequest>,
@@ -250,7 +251,7 @@ impl NewFields {
                     // The input of a scripted upsert need not fit the fields of its result.
                     encode_mapped_parts(schema, item, form, encode).or_else(|error| match &decision
                     {
-                        Some(decision @ Decision::Upsert(_)) => {
+                        Some(decision) => {
                             encode_mapped_parts(schema, decision.apply_to_item(item), form, encode)
                         }
                         _ => Err(error),
@@ -403,7 +404,11 @@ impl NewFields {
         let value = schema.apply_change(|schema| {
             let result = add_fields(schema, &mut new_fields)
                 .and_then(|()| match self.requires_copy_order {
-                    true => NewField::check_copy_order(&new_fields),
+                    true => NewField::check_copy_order(&new_fields).and_then(|()| {
+                        new_fields
+                            .iter_mut()
+                            .try_for_each(NewField::remove_oversized_markers)
+                    }),
                     false => Ok(()),
                 })
                 .and_then(|()| NewField::reserve_size(&new_fields, &mut mappings_bytes));

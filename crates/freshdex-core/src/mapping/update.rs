@@ -20,6 +20,14 @@ const UPDATABLE_PARAMETERS: [&str; 8] = [
     "norms",
 ];
 
+/// What the second mapping of a merge is.
+#[derive(Clone, Copy, PartialEq)]
+enum MergeKind {
+    Update,
+    /// Another part of the same mapping, which may set `enabled` for an object that a dotted name has implied.
+    Sibling,
+}
+
 impl NewField {
     /// Adds an upper bound for the text of `fields` to `mappings_bytes`, unless the sum exceeds the limit.
     pub fn reserve_size(fields: &[Self], mappings_bytes: &mut usize) -> Result<()> {
@@ -92,7 +100,7 @@ impl IndexDefinition {
         let mut mappings = JsonValue::parse_text(&self.mappings_json)?;
         nest_dotted_names("", &mut mappings)?;
         for update in updates {
-            merge_object("", &mut mappings, update)?;
+            merge_object("", &mut mappings, update, MergeKind::Update)?;
         }
         let json = mappings.to_string();
         check_mappings_size(&json)?;
@@ -131,13 +139,14 @@ pub(crate) fn nest_dotted_names(path: &str, mapping: &mut JsonValue<'_>) -> Resu
             None => (key, child),
         });
     }
-    merge_properties(path, properties, nested)
+    merge_properties(path, properties, nested, MergeKind::Sibling)
 }
 
 fn merge_properties<'a>(
     parent_path: &str,
     properties: &mut JsonMembers<'a>,
     updates: JsonMembers<'a>,
+    kind: MergeKind,
 ) -> Result<()> {
     let mut positions: BTreeMap<_, Option<usize>> = updates
         .iter()
@@ -154,6 +163,7 @@ fn merge_properties<'a>(
                 &join_path(parent_path, &name),
                 &mut properties[position].1,
                 update,
+                kind,
             )?,
             None => {
                 positions.insert(name.clone(), Some(properties.len()));
@@ -168,9 +178,10 @@ fn merge_property<'a>(
     path: &str,
     mapping: &mut JsonValue<'a>,
     update: JsonValue<'a>,
+    kind: MergeKind,
 ) -> Result<()> {
     let message = match (get_type_name(mapping)?, get_type_name(&update)?) {
-        ("object", "object") => return merge_object(path, mapping, update),
+        ("object", "object") => return merge_object(path, mapping, update, kind),
         (old_type, new_type) if old_type == new_type => return merge_leaf(path, mapping, update),
         ("object", _) => {
             format!("can't merge a non object mapping [{path}] with an object mapping")
@@ -191,17 +202,24 @@ fn merge_children<'a>(
     mapping: &mut JsonValue<'a>,
     key: &'static str,
     update: JsonValue<'a>,
+    kind: MergeKind,
 ) -> Result<()> {
     let children = mapping.get_or_insert_member(key, JsonValue::Object(Vec::new()));
     let mut members = std::mem::take(children).into_members(key)?;
-    merge_properties(path, &mut members, update.into_members(key)?)?;
+    merge_properties(path, &mut members, update.into_members(key)?, kind)?;
     *children = JsonValue::Object(members);
     Ok(())
 }
 
-fn merge_object<'a>(path: &str, mapping: &mut JsonValue<'a>, update: JsonValue<'a>) -> Result<()> {
+fn merge_object<'a>(
+    path: &str,
+    mapping: &mut JsonValue<'a>,
+    update: JsonValue<'a>,
+    kind: MergeKind,
+) -> Result<()> {
     drop(mapping.expect_object(path)?);
     if update.find_member("enabled").is_some()
+        && (kind == MergeKind::Update || mapping.find_member("enabled").is_some())
         && get_parameter(mapping, "enabled") != get_parameter(&update, "enabled")
     {
         return Err(create_conflict_error(format!(
@@ -213,7 +231,7 @@ fn merge_object<'a>(path: &str, mapping: &mut JsonValue<'a>, update: JsonValue<'
             "type" if !path.is_empty() => {}
             "properties" if value == JsonValue::Object(Vec::new()) => {}
             "properties" => {
-                merge_children(path, mapping, "properties", value)?;
+                merge_children(path, mapping, "properties", value, kind)?;
                 mapping.remove_member("type");
             }
             _ => *mapping.get_or_insert_member(key, JsonValue::Null) = value,
@@ -250,7 +268,7 @@ fn merge_leaf<'a>(
         }
     }
     if let Some(multi_fields) = update.remove_member("fields") {
-        merge_children(path, mapping, "fields", multi_fields)?;
+        merge_children(path, mapping, "fields", multi_fields, MergeKind::Update)?;
     }
     for key in UPDATABLE_PARAMETERS.into_iter().chain(["copy_to"]) {
         match update.remove_member(key) {

@@ -145,3 +145,28 @@ async fn script_adds_a_field_after_conditional_scripts_on_large_rows() -> Result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn only_the_result_of_a_scripted_upsert_must_fit_the_mapping() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let mappings = json!({"dynamic": "strict", "properties": {"stock": {"type": "long"}}});
+    (client.send_request(Method::PUT, "/shop", json!({"mappings": mappings}))).await?;
+    let scripts = [
+        "ctx.op = 'none'",
+        "$.stock = 1",
+        "$.stock = $.remove('marker')",
+    ];
+    let items =
+        scripts.map(|script| format_scripted_upsert(script, json!({"marker": 3, "stock": "none"})));
+    assert_eq!(
+        send_bulk(client, "shop", &items.concat()).await?,
+        [200, 400, 201]
+    );
+    assert_eq!(
+        client.get_json("/shop/_source/1").await?,
+        json!({"stock": 3})
+    );
+    Ok(())
+}
