@@ -14,7 +14,7 @@ from 9.0 to 1.4 s, against 28 ms for `dd3df4c`.
 - The writer maintains the exact token count with the other totals. A file stores only rounded lengths, so a replica sums the exact ones from the
   postings before it publishes the file. No search waits for that.
 - A file logs its removals, and caches the live count of each list of at least 256 postings with the log's length. A search probes the list for
-  the removals since then, or counts it again if it is shorter. The cache has no lock, and serves older snapshots too.
+  the removals since then, or counts it again if that is cheaper. The cache has no lock, and serves older snapshots too.
 
 Pinned snapshots still sample: their files never change, and they can be arbitrarily far behind the cached counts.
 
@@ -22,5 +22,5 @@ Pinned snapshots still sample: their files never change, and they can be arbitra
 `exact_statistics_equal_those_of_the_live_texts_in_any_order_of_snapshots` and `snapshot_before_the_initial_marks_does_not_share_cached_counts`.
 
 **Cost.** Opening a file with a text of over 40 tokens reads all its postings, also at a restart and in each child of a split. It keeps 4 bytes per
-live entry. Each later removal takes 12 bytes until a merge, and the cache at most 1/128 of the file. No format changes. In a shard with dead text, a
+live entry. Each later removal takes 20 bytes until a merge, and the cache at most 1/128 of the file. No format changes. In a shard with dead text, a
 scroll's scores can differ slightly from those of a plain search.

@@ -109,6 +109,35 @@ impl RemovalGroup {
     }
 }
 
+/// Returns the number of live entries among the ascending `ordinals`, which may repeat. `is_removed_later` decides what
+/// the marks leave open. Those entries are collected first, so that no branch is mispredicted and their cache misses overlap.
+#[inline]
+pub fn count_live_entries(
+    ordinals: &[u32],
+    mut load_marks: impl FnMut(u32) -> Marks,
+    is_removed_later: impl Fn(u32) -> bool,
+) -> u32 {
+    const BATCH_LENGTH: usize = 256;
+    let mut undecided = [0; BATCH_LENGTH];
+    let mut live_count = 0;
+    let mut previous = u32::MAX;
+    for batch in ordinals.chunks(BATCH_LENGTH) {
+        let mut undecided_count = 0;
+        for &ordinal in batch {
+            let marks = load_marks(ordinal / GROUP_LENGTH);
+            let is_new = std::mem::replace(&mut previous, ordinal) != ordinal;
+            let is_marked = marks.mask >> (ordinal % GROUP_LENGTH) & 1 == 1;
+            live_count += u32::from(is_new & !is_marked);
+            undecided[undecided_count % BATCH_LENGTH] = ordinal;
+            undecided_count += usize::from(is_new & is_marked & marks.has_later_removal);
+        }
+        for &ordinal in &undecided[..undecided_count] {
+            live_count += u32::from(is_removed_later(ordinal));
+        }
+    }
+    live_count
+}
+
 /// Marks the entries of `source` that are dead at `version`, and returns the totals of the others. These *initial marks*
 /// precede all searches and removals of the source.
 ///

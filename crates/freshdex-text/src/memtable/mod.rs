@@ -22,7 +22,7 @@ pub use writer::TextMemtableWriter;
 use crate::FieldStatistics;
 use crate::encoding::load_prefix;
 use crate::prefetch::PrefetchQueue;
-use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
+use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup, count_live_entries};
 use crate::sync::ArcSwap;
 use crate::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use crate::term::Term;
@@ -147,28 +147,18 @@ impl TextMemtable {
             .mark_entries(mask, version);
     }
 
-    /// Returns how many of the entries with `ordinals` are live at `version`. It is fastest if they ascend.
-    pub(crate) fn count_live_entries(
-        &self,
-        ordinals: impl Iterator<Item = u32>,
-        version: Version,
-    ) -> u64 {
+    /// Returns how many distinct entries of the ascending `ordinals` are live at `version`.
+    pub(crate) fn count_live_entries(&self, ordinals: &[u32], version: Version) -> u64 {
         let mut groups = self.removal_groups.create_reader();
-        let mut live_count = 0;
-        for ordinal in ordinals {
-            let marks = groups
-                .get_element(ordinal / GROUP_LENGTH)
-                .load_marks(version);
-            let is_removed_later = || {
-                self.entries
-                    .get_element(ordinal)
-                    .removal_version
-                    .load(Relaxed)
-                    > version
-            };
-            live_count += u64::from(marks.is_entry_live(ordinal, is_removed_later));
-        }
-        live_count
+        let load_marks = |group_index| groups.get_element(group_index).load_marks(version);
+        let is_removed_later = |ordinal| {
+            self.entries
+                .get_element(ordinal)
+                .removal_version
+                .load(Relaxed)
+                > version
+        };
+        count_live_entries(ordinals, load_marks, is_removed_later).into()
     }
 
     /// Requests the norms of the entries with `ordinals`.

@@ -136,11 +136,16 @@ pub fn count_memtable_entries(
     let error_ratio = 0.5 * length as f64 / (MAX_MEMTABLE_ERROR * counts.live_count as f64);
     let sample_size = (error_ratio.powi(2) as u64).saturating_add(MIN_MEMTABLE_SAMPLE_SIZE);
     if !counts.is_rough || sample_size > length / 2 {
-        return memtable.count_live_entries((0..length).filter_map(get_first_occurrence), version);
+        return memtable.count_live_entries(ordinals, version);
     }
     let positions = select_positions(length, sample_size, 0..sample_size);
     let sample: SmallVec<[_; WINDOW_LENGTH]> = positions.filter_map(get_first_occurrence).collect();
-    length * memtable.count_live_entries(sample.iter().copied(), version) / sample_size
+    // Adjacent strata can select the same entry, which then counts twice.
+    let runs = sample.chunk_by(|left, right| left != right);
+    let live_count: u64 = runs
+        .map(|run| memtable.count_live_entries(run, version))
+        .sum();
+    length * live_count / sample_size
 }
 
 fn count_live_samples(samples: &[Sample]) -> u64 {
@@ -293,9 +298,7 @@ impl<'s> SegmentLists<'s> {
         let mut cursor = Cursor::new(postings);
         while let length @ 1.. = cursor.read_ordinals(&mut batch) {
             self.searcher.budget.charge_work(length)?;
-            for &ordinal in &batch[..length] {
-                live_count += u32::from(view.is_entry_live(ordinal, &*self.searcher.is_live));
-            }
+            live_count += view.count_live_entries(&batch[..length], &*self.searcher.is_live);
             if let Some(end) = view.find_end_of_dead_groups(batch[length - 1]) {
                 cursor.skip_blocks_before(end);
             }

@@ -5,7 +5,7 @@ use freshdex_core::{EntryId, Version};
 use crate::TextSource;
 use crate::postings::ImpactScale;
 use crate::prefetch::PrefetchQueue;
-use crate::removal::{GROUP_LENGTH, Marks, RemovalGroup};
+use crate::removal::{GROUP_LENGTH, Marks, RemovalGroup, count_live_entries};
 
 #[derive(Clone, Copy)]
 pub struct SourceView<'a> {
@@ -71,6 +71,26 @@ impl<'a> SourceView<'a> {
     pub fn is_entry_live(&self, ordinal: u32, is_live: &dyn Fn(EntryId) -> bool) -> bool {
         let marks = self.load_marks(ordinal / GROUP_LENGTH);
         marks.is_entry_live(ordinal, || is_live(self.source.get_entry(ordinal)))
+    }
+
+    /// Returns the number of live entries among the ascending, visible `ordinals`. The removal log spares most calls of
+    /// `is_live`, whose cost grows with the age of the snapshot, so a backlog of searches would feed itself.
+    pub fn count_live_entries(&self, ordinals: &[u32], is_live: &dyn Fn(EntryId) -> bool) -> u32 {
+        let is_removed_later = |ordinal| {
+            let logged = match self.source {
+                TextSource::Segment(segment) => {
+                    segment.removal_log.is_removed_later(ordinal, self.version)
+                }
+                TextSource::Memtable(_) => None,
+            };
+            logged.unwrap_or_else(|| is_live(self.source.get_entry(ordinal)))
+        };
+        let view = *self;
+        count_live_entries(
+            ordinals,
+            move |index| view.load_marks(index),
+            is_removed_later,
+        )
     }
 
     /// If the whole group of `ordinal` is dead, returns the first ordinal after it and the dead groups that follow it.

@@ -14,12 +14,15 @@ use super::TextSegment;
 use crate::budget::Budget;
 use crate::memtable::PagedArray;
 use crate::postings::{BATCH_CAPACITY, Postings};
+use crate::removal::GROUP_LENGTH;
 
 /// Shorter lists are counted by each search.
 const MIN_CACHED_POSTING_COUNT: usize = 256;
 /// A posting takes at least 4 bytes, so at most one cached list starts in a range of this size.
 const BYTES_PER_SLOT: usize = 4 * MIN_CACHED_POSTING_COUNT;
 const SLOTS_PER_PAGE: usize = 64;
+/// The cost of probing a list for one removal, in postings that are counted.
+const PROBE_WORK: usize = 3;
 
 /// The removals of a segment in ascending order of version. It has one writer at a time.
 pub struct RemovalLog {
@@ -28,16 +31,28 @@ pub struct RemovalLog {
     /// Its release store publishes the elements below it.
     length: AtomicU32,
     ordinals: PagedArray<AtomicU32, 16>,
-    versions: PagedArray<AtomicU64, 16>,
+    records: PagedArray<RemovalRecord, 16>,
+    /// By removal group: the length of the log after its last removal, or 0. Its release store precedes that of the mark.
+    group_lengths: Box<[AtomicU32]>,
+}
+
+#[derive(Default)]
+struct RemovalRecord {
+    version: AtomicU64,
+    /// The element of `group_lengths` before this removal.
+    previous_length: AtomicU32,
 }
 
 impl RemovalLog {
-    pub fn new() -> Self {
+    pub fn new(entry_count: u32) -> Self {
         Self {
             start_version: AtomicU64::new(0),
             length: AtomicU32::new(0),
             ordinals: PagedArray::new(),
-            versions: PagedArray::new(),
+            records: PagedArray::new(),
+            group_lengths: (0..entry_count.div_ceil(GROUP_LENGTH))
+                .map(|_| AtomicU32::new(0))
+                .collect(),
         }
     }
 
@@ -50,8 +65,30 @@ impl RemovalLog {
     pub fn append_removal(&self, ordinal: u32, version: Version) {
         let index = self.length.load(Relaxed);
         self.ordinals.get_element(index).store(ordinal, Relaxed);
-        self.versions.get_element(index).store(version, Relaxed);
+        let record = self.records.get_element(index);
+        let group_length = &self.group_lengths[(ordinal / GROUP_LENGTH) as usize];
+        record.version.store(version, Relaxed);
+        record
+            .previous_length
+            .store(group_length.load(Relaxed), Relaxed);
+        group_length.store(index + 1, Release);
         self.length.store(index + 1, Release);
+    }
+
+    /// Returns whether a marked entry was removed after `version`, or `None` if that precedes the log.
+    #[inline]
+    pub fn is_removed_later(&self, ordinal: u32, version: Version) -> Option<bool> {
+        let mut length = self.group_lengths[(ordinal / GROUP_LENGTH) as usize].load(Acquire);
+        while let Some(index) = length.checked_sub(1)
+            && let record = self.records.get_element(index)
+            && record.version.load(Relaxed) > version
+        {
+            if self.ordinals.get_element(index).load(Relaxed) == ordinal {
+                return Some(true);
+            }
+            length = record.previous_length.load(Relaxed);
+        }
+        (version >= self.start_version.load(Relaxed)).then_some(false)
     }
 
     /// Returns the number of logged removals up to `version`, or `None` if that precedes the log.
@@ -59,7 +96,7 @@ impl RemovalLog {
         let mut candidates = 0..self.length.load(Acquire);
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
-            match self.versions.get_element(middle).load(Relaxed) <= version {
+            match self.records.get_element(middle).version.load(Relaxed) <= version {
                 true => candidates.start = middle + 1,
                 false => candidates.end = middle,
             }
@@ -76,13 +113,14 @@ impl RemovalLog {
     ) -> Result<u32> {
         let mut ordinals = self.ordinals.create_reader();
         let mut removed_count = 0;
+        let mut buffer = [0; BATCH_CAPACITY];
         for start in indexes.clone().step_by(BATCH_CAPACITY) {
-            let batch = (start..indexes.end).take(BATCH_CAPACITY);
-            budget.charge_work(batch.len())?;
-            for index in batch {
-                let ordinal = ordinals.get_element(index).load(Relaxed);
-                removed_count += u32::from(postings.find_posting(ordinal).is_some());
+            let batch = &mut buffer[..BATCH_CAPACITY.min((indexes.end - start) as usize)];
+            budget.charge_work(batch.len() * PROBE_WORK)?;
+            for (ordinal, index) in batch.iter_mut().zip(start..) {
+                *ordinal = ordinals.get_element(index).load(Relaxed);
             }
+            removed_count += postings.count_hits(batch) as u32;
         }
         Ok(removed_count)
     }
@@ -108,7 +146,7 @@ impl LiveCountCache {
 
 impl TextSegment {
     /// Returns the number of `postings`, a list of this segment, that are live at `version`. Calls `count_postings`, which
-    /// computes the same from the marks, unless correcting a cached count takes fewer steps.
+    /// computes the same from the marks, unless correcting a cached count is cheaper.
     pub(crate) fn load_live_count(
         &self,
         postings: &Postings,
@@ -128,7 +166,7 @@ impl TextSegment {
         let count_removed = |indexes| log.count_removed_postings(indexes, postings, budget);
         let cached_count = (cached as u32)
             .checked_sub(1)
-            .filter(|_| log_length.abs_diff(cached_length) as usize <= posting_count);
+            .filter(|_| log_length.abs_diff(cached_length) as usize * PROBE_WORK <= posting_count);
         let live_count = match cached_count {
             Some(count) if cached_length == log_length => return Ok(count),
             Some(count) if cached_length < log_length => {

@@ -74,7 +74,7 @@ impl TextSegment {
             footer,
             summary: OnceLock::new(),
             lengths: OnceLock::new(),
-            removal_log: RemovalLog::new(),
+            removal_log: RemovalLog::new(entry_count),
             live_counts: LiveCountCache::new(terms_end as usize),
             verifier: BlockVerifier::default(),
         })

@@ -280,6 +280,22 @@ impl Postings<'_> {
         common_count
     }
 
+    /// Returns how many of at most [`BATCH_CAPACITY`] `ordinals` of the source, in any order, the list has.
+    pub fn count_hits(&self, ordinals: &[u32]) -> usize {
+        if self.is_sparse() {
+            return ordinals
+                .iter()
+                .filter_map(|&ordinal| self.find_posting(ordinal))
+                .count();
+        }
+        let (tables, mut starts) = (self.get_tables(), [0; BATCH_CAPACITY]);
+        tables.find_buckets(ordinals, &mut starts);
+        let probes = ordinals.iter().zip(&starts);
+        probes
+            .map(|(&ordinal, &start)| usize::from(tables.search_bucket(start, ordinal).0))
+            .sum()
+    }
+
     /// Replaces `hits` with those among at most [`BATCH_CAPACITY`] ascending `ordinals` of the source.
     pub fn find_postings(&self, ordinals: &[u32], hits: &mut Hits) {
         if self.is_sparse() {
