@@ -41,6 +41,7 @@ pub(super) async fn search_point_in_time(
     let overrides = SearchOverrides {
         statistics: None,
         pinned: Some(&*point.pinned),
+        pinned_millis: Some(point.creation_millis),
     };
     let class = &mut RequestClass::Other;
     let mut output = run_search(

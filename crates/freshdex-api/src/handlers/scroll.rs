@@ -87,7 +87,8 @@ async fn read_first_page(request: &mut Request<'_>) -> Result<Response, ApiError
     let api = request.api;
     let keep_alive = parse_keep_alive("scroll", request.parameters.find_value("scroll"))?;
     let index = request.find_cached_index().await?;
-    let search = parse_search_request(api, &index, &request.body, &request.parameters).await?;
+    let search =
+        parse_search_request(api, &index, &request.body, &request.parameters, None).await?;
     search
         .validate_scroll()
         .map_err(ApiError::failed_validation)?;

@@ -25,7 +25,9 @@ use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
 use crate::response_budget::{ResponsePlan, build_response};
 use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
-use crate::search::{ResponseFormat, Search, parse_count_body, parse_search, parse_search_type};
+use crate::search::{
+    ResponseFormat, Search, parse_count_body, parse_search_at_time, parse_search_type,
+};
 
 /// The searches of one `_msearch` that run at the same time.
 const MULTI_SEARCH_CONCURRENCY: usize = 8;
@@ -44,6 +46,8 @@ pub struct SearchOverrides<'a> {
     pub statistics: Option<ScoringStatistics>,
     /// The point in time that the search names.
     pub pinned: Option<&'a dyn PinnedIndex>,
+    /// Its creation time.
+    pub pinned_millis: Option<i64>,
 }
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -108,7 +112,7 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
                 parameters.clone(),
                 SearchOverrides {
                     statistics: header.statistics.clone(),
-                    pinned: None,
+                    ..SearchOverrides::default()
                 },
                 start_time,
                 class,
@@ -177,7 +181,8 @@ pub async fn run_search(
     start_time: Instant,
     class: &mut RequestClass,
 ) -> Result<JsonBuffer, ApiError> {
-    let parse_request = || parse_search_request(api, &index, &body, &parameters);
+    let parse_request =
+        || parse_search_request(api, &index, &body, &parameters, overrides.pinned_millis);
     let search = parse_request().await?;
     if search.has_point_in_time && overrides.pinned.is_none() {
         return Err(ApiError::failed_validation(
@@ -259,10 +264,11 @@ pub async fn parse_search_request(
     index: &Index,
     body: &Bytes,
     parameters: &Parameters,
+    pinned_millis: Option<i64>,
 ) -> Result<Search, ApiError> {
     let parameters = parameters.clone();
     let parse = move |definition: &IndexDefinition, body: &[u8]| {
-        parse_search(&definition.schema, body, &parameters)?
+        parse_search_at_time(&definition.schema, body, &parameters, pinned_millis)?
             .check_field_patterns(definition)?
             .select_fields(definition)
     };

@@ -21,6 +21,6 @@ mod vector_query;
 pub use fields::{FieldOptions, filter_source};
 pub use request::{
     Search, apply_source_option, parse_count_body, parse_optional_object, parse_search,
-    parse_search_body, parse_search_type,
+    parse_search_at_time, parse_search_body, parse_search_type,
 };
 pub use response::ResponseFormat;

@@ -52,8 +52,18 @@ pub fn parse_search_body(schema: &Schema, body: &[u8]) -> Result<SearchRequest> 
 
 /// Parses a `_search`. A URL parameter overrides the body, except that `sort` extends it.
 pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Result<Search> {
+    parse_search_at_time(schema, body, parameters, None)
+}
+
+/// Like [`parse_search`]. `pinned_millis` is the creation time of the search's point in time.
+pub fn parse_search_at_time(
+    schema: &Schema,
+    body: &[u8],
+    parameters: &Parameters,
+    pinned_millis: Option<i64>,
+) -> Result<Search> {
     let body = parse_optional_object(body)?;
-    let clock = &RequestClock::default();
+    let clock = &RequestClock::new(pinned_millis);
     let mut queries = QueryParser::new(schema, clock);
     let mut min_score = 0.0;
     let mut search = Search::new();

@@ -445,3 +445,26 @@ async fn knn_pages_with_now_agree_across_a_merge_while_the_same_rows_match() -> 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn point_in_time_keeps_the_scores_of_a_decay_from_now() -> Result<()> {
+    let shop = Shop::create_index().await?;
+    shop.write_rows(
+        0..1,
+        |_| json!({"published": humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string()}),
+    )
+    .await?;
+    let path = "/shop/_search/point_in_time?keep_alive=10m";
+    let point = shop.client.post_json(path, "").await?;
+    let mut scores = Vec::new();
+    for origin in [point["creation_time"].clone(), json!("now")] {
+        let decay = json!({"exp": {"published": {"origin": origin, "scale": "1m"}}});
+        let body = json!({"pit": {"id": point["pit_id"]}, "query": {"function_score": decay}});
+        // The clock must advance by at least its resolution.
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        let response = shop.client.post_json("/_search", body).await?;
+        scores.push(response["hits"]["max_score"].as_f64().unwrap());
+    }
+    assert_eq!(scores[0], scores[1]);
+    Ok(())
+}
