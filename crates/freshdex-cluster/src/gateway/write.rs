@@ -65,6 +65,8 @@ pub(crate) struct WriteDispatcher {
     batch_count: u64,
     /// Requests that the node received before it are refused unless they are committed.
     pause_refusal_time: Time,
+    /// Refused only at `pause_refusal_time`, because an immediate retry would be refused too.
+    held_requests: Vec<WriteRequest>,
     catalog_confirmation: CatalogConfirmation,
     next_timeout_check_time: Time,
     has_progress: bool,
@@ -105,6 +107,7 @@ impl WriteDispatcher {
             indexes: BTreeMap::new(),
             batch_count: 0,
             pause_refusal_time: Time::ZERO,
+            held_requests: Vec::new(),
             catalog_confirmation: CatalogConfirmation::Complete,
             next_timeout_check_time: Time::ZERO,
             has_progress: false,
@@ -114,7 +117,7 @@ impl WriteDispatcher {
     fn enqueue_requests(&mut self, context: &mut Context) {
         for request in self.inbox.collect_requests(context) {
             match request.get_receipt_time() < self.pause_refusal_time {
-                true => request.fail_request(create_pause_error()),
+                true => self.held_requests.push(request),
                 false => self
                     .indexes
                     .entry(request.index_id)
@@ -126,6 +129,11 @@ impl WriteDispatcher {
                         ))
                     })
                     .insert_request(request),
+            }
+        }
+        if context.now >= self.pause_refusal_time {
+            for request in self.held_requests.drain(..) {
+                request.fail_request(create_pause_error());
             }
         }
     }

@@ -342,3 +342,23 @@ fn owner_that_fails_ahead_of_its_standby_delays_requests_within_limits() {
         fixture.check_delays(machine, limit, fail_owner).await
     });
 }
+
+/// The official clients repeat a 503 three times, without a delay.
+#[test]
+fn immediate_retries_of_a_write_outlast_the_refusals_after_a_pause() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 3,
+        standby_count: 1,
+    };
+    run_directed(8, topology, async |fixture| {
+        let gateway = fixture.workload.cluster.choose_gateway().await;
+        gateway.process.pause_process(SECOND * 5 / 2);
+        for _ in 0..4 {
+            if fixture.workload.send_write(&gateway).await {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("all 4 attempts failed")
+    });
+}
