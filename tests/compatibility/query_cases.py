@@ -100,6 +100,8 @@ def list_empty_operand_queries() -> Iterator[Json]:
         yield from ({query_type: {name: "a"}} for name in ["", "unmapped"])
     for name in ["", " "]:
         yield from [{"exists": {"field": name}}, {"terms": {name: ["a"]}}, {"range": {name: {"gte": 1}}}]
+    yield from ({"ids": {"values": values}} for values in [None, [""], ["0", ""]])
+    yield from [{"ids": {}}, {"terms": {"_id": [""]}}, {"term": {"_id": ""}}, {"dis_max": {"queries": []}}]
 
 
 def list_multi_match_queries() -> Iterator[Json]:
@@ -158,11 +160,29 @@ def list_parameter_requests() -> Iterator[Request]:
         yield Request("POST", f"{path}?{parameters}", {"sort": ["weight"]})
     for body in ["\n{}\n", "\n\n{}\n", "\n{}\n{}\n", '\n{}\n{}\n{"size":0}\n']:
         yield Request("POST", f"/{INDEX_NAME}/_msearch?filter_path=responses.status", body)
+    yield Request("POST", f"{path}?docvalue_fields=brand", {"docvalue_fields": ["size"]})
     sources: list[Json] = [False, ["size"], {"excludes": ["title"]}]
     for parameters, source in itertools.product(
         ["_source=title", "_source=true", "_source=false", "_source_includes=title", "_source_excludes=size"], sources
     ):
         yield Request("POST", f"{path}?{parameters}", {"_source": source})
+
+
+def list_expansion_requests() -> Iterator[Request]:
+    """Each shard expands a word to its own terms, and scores with its own statistics, so this index has one."""
+    path = f"/{INDEX_NAME}-single"
+    yield Request("PUT", path, {"settings": {"number_of_shards": 1}, "mappings": {"properties": PROPERTIES}})
+    rows = [{"brand": [f"sku{key:03}", f"alt{key:03}"], "title": "shoes" if key < 50 else "hat"} for key in range(100)]
+    lines = [line for key, row in enumerate(reversed(rows)) for line in ({"index": {"_id": key}}, row)]
+    yield Request("POST", f"{path}/_bulk?refresh=true", lines)
+    for max_expansions in [1, 5, 50, 200]:
+        query = {"match": {"brand": {"query": "sku055", "fuzziness": 2, "max_expansions": max_expansions}}}
+        yield Request("POST", f"{path}/_search", {"query": query, "sort": "brand", "size": 100, "_source": False})
+    # Without a boost, the score is about 0.3.
+    for other_field, min_score in itertools.product(["title^3", "title", "tit*^3"], [0.5, 2]):
+        multi_match = {"multi_match": {"query": "shoes", "fields": ["title^3", other_field]}}
+        yield Request("POST", f"{path}/_search", {"query": multi_match, "min_score": min_score, "size": 0})
+    yield Request("DELETE", path)
 
 
 def list_query_cases() -> Iterator[Request]:
@@ -176,6 +196,8 @@ def list_query_cases() -> Iterator[Request]:
         yield Request("POST", f"/{INDEX_NAME}/_search", search)
     yield from list_score_page_requests()
     yield from list_parameter_requests()
+    yield from list_expansion_requests()
+    yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": {"match_all": {}}, "slice": None})
     for query in [{"term": {"on_sale": ""}}, {"bool": {"must_not": {"exists": {"field": ""}}}}]:
         yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": query})
     yield Request("GET", f"/{INDEX_NAME}/_count")

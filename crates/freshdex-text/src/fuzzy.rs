@@ -42,7 +42,17 @@ impl<'a> FuzzyMatcher<'a> {
         self.compute_similarity(term).is_some()
     }
 
-    pub(crate) fn compute_similarity(&self, term: &str) -> Option<f32> {
+    /// Sorts terms with their similarities into the order in which `max_expansions` takes them.
+    pub fn sort_candidates<T: Ord>(candidates: &mut [(T, f32)]) {
+        candidates.sort_unstable_by(|left, right| {
+            right
+                .1
+                .total_cmp(&left.1)
+                .then_with(|| left.0.cmp(&right.0))
+        });
+    }
+
+    pub fn compute_similarity(&self, term: &str) -> Option<f32> {
         let length = term.strip_prefix(self.prefix)?.chars().count();
         if length.abs_diff(self.characters.len()) > self.query.max_edits.into() {
             return None;

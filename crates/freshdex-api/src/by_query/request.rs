@@ -76,7 +76,7 @@ impl ChangeByQuery {
         let mut search_members = Vec::new();
         for (key, value) in body.expect_object("request body")? {
             match key {
-                "query" if *value == JsonValue::Null => {
+                "query" | "slice" if *value == JsonValue::Null => {
                     return Err(value.create_type_error(key, "an object").into());
                 }
                 "query" | "slice" | "sort" => search_members.push((key.into(), value.clone())),

@@ -61,7 +61,10 @@ fn parse_keys(values: &[JsonValue<'_>]) -> Result<Query> {
     check_limit("values of [ids] or [terms]", values.len(), MAX_TERM_COUNT)?;
     values
         .iter()
-        .map(|value| Ok(value.expect_text("_id")?.to_owned()))
+        .map(|value| match value.expect_text("_id")? {
+            "" => Err(Error::invalid_request("[_id] must not be empty")),
+            key => Ok(key.to_owned()),
+        })
         .collect::<Result<_>>()
         .map(Query::Ids)
 }
@@ -199,7 +202,7 @@ impl QueryParser<'_> {
     pub(super) fn parse_ids(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
         let query = parse_keys(
             options
-                .take_optional("values")
+                .take_nullable("values")
                 .map_or(&[], JsonValue::list_elements),
         )?;
         options.finish_query(query)

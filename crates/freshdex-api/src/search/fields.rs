@@ -84,7 +84,7 @@ impl FieldOptions {
             check_limit("field patterns", patterns.len(), MAX_PATTERN_COUNT)?;
         }
         match key {
-            "docvalue_fields" => self.doc_value_patterns = patterns,
+            "docvalue_fields" => self.doc_value_patterns.extend(patterns),
             _ => {
                 self.stored_patterns =
                     Some(patterns.into_iter().map(|(pattern, _)| pattern).collect())

@@ -76,9 +76,15 @@ impl<'v, 'a> Options<'v, 'a> {
 
     /// Takes the value of `key`. `null` counts as absent.
     pub fn take_optional(&mut self, key: &str) -> Option<&'v JsonValue<'a>> {
+        self.take_nullable(key)
+            .filter(|value| !matches!(value, JsonValue::Null))
+    }
+
+    /// Takes the value of `key`, also if it is `null`.
+    pub fn take_nullable(&mut self, key: &str) -> Option<&'v JsonValue<'a>> {
         let index = self.members.iter().position(|(name, _)| name == key)?;
         self.taken_mask |= 1 << index;
-        Some(&self.members[index].1).filter(|value| !matches!(value, JsonValue::Null))
+        Some(&self.members[index].1)
     }
 
     pub fn take_required(&mut self, key: &str) -> Result<&'v JsonValue<'a>> {
@@ -355,6 +361,11 @@ impl<'a> QueryParser<'a> {
             "dis_max" => {
                 let mut options = Options::new(query_type, body)?;
                 let queries = self.parse_clauses(Some(options.take_required("queries")?))?;
+                if queries.is_empty() {
+                    return Err(Error::invalid_request(
+                        "[queries] of [dis_max] must not be empty",
+                    ));
+                }
                 let tie_breaker = parse_tie_breaker(&mut options, 0.0)?;
                 options.finish_query(Query::DisjunctionMax {
                     queries,

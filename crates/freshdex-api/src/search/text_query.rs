@@ -161,13 +161,19 @@ impl QueryParser<'_> {
             .unwrap_or(&all_fields);
         self.count_clauses(patterns.len())?;
         let is_leniency_explicit = options.take_optional("lenient").is_some();
-        let mut factors_by_name = Vec::<(&str, f32)>::new();
+        // The last boost of a repeated pattern counts, and those of different patterns multiply.
+        let mut factors_by_pattern = Vec::<(&str, f32)>::new();
         for pattern in patterns {
             let pattern = expect_pattern(pattern, "fields")?;
             let (pattern, factor) = match pattern.split_once('^') {
                 Some((pattern, boost)) => (pattern, parse_boost(&JsonValue::Number(boost))?),
                 None => (pattern, 1.0),
             };
+            factors_by_pattern.retain(|(earlier, _)| *earlier != pattern);
+            factors_by_pattern.push((pattern, factor));
+        }
+        let mut factors_by_name = Vec::<(&str, f32)>::new();
+        for (pattern, factor) in factors_by_pattern {
             match_options.is_lenient |= pattern == "*" && !is_leniency_explicit;
             let mut add_field = |name| match factors_by_name
                 .iter_mut()

@@ -1,16 +1,19 @@
 //! The text queries whose terms or weights depend on the shard's dictionary. They always use the shard's statistics.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use freshdex_core::query::{FuzzyQuery, Query};
 use freshdex_core::scoring::ScoringStatistics;
+use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result};
 use freshdex_text::{Bm25, FuzzyMatcher};
 
 use super::{CompiledQuery, Compiler};
+use crate::filter::access::AccessPlan;
 use crate::filter::attribute::{Attribute, AttributeFilter};
-use crate::filter::get_field;
 use crate::filter::text::ScoreUsage;
+use crate::filter::{Filter, get_field};
 
 impl<'a> Compiler<'a> {
     fn with_shard_statistics(self) -> Self {
@@ -22,16 +25,9 @@ impl<'a> Compiler<'a> {
 
     pub(super) fn compile_fuzzy(mut self, query: &FuzzyQuery) -> Result<CompiledQuery<'a>> {
         if get_field(self.context.snapshot, query.field_id)?.is_attribute() {
-            let attribute = Attribute::open(self.context.snapshot, query.field_id)?;
-            let matcher = FuzzyMatcher::new(query);
-            let is_match = |keyword: &str| matcher.matches_term(keyword);
-            return AttributeFilter::from_keywords(
-                attribute,
-                matcher.get_prefix(),
-                is_match,
-                self.context.budget,
-            )
-            .map(CompiledQuery::from_attribute);
+            return self
+                .expand_fuzzy_keyword(query)
+                .map(CompiledQuery::from_attribute);
         }
         // The expansion needs the counts of live entries, which only a scoring searcher has.
         if self.score_usage == ScoreUsage::None {
@@ -39,6 +35,41 @@ impl<'a> Compiler<'a> {
         }
         self.with_shard_statistics()
             .compile_text(query.field_id, |searcher| searcher.prepare_fuzzy(query))
+    }
+
+    fn expand_fuzzy_keyword(self, query: &FuzzyQuery) -> Result<AttributeFilter<'a>> {
+        let budget = self.context.budget;
+        let attribute = Attribute::open(self.context.snapshot, query.field_id)?;
+        let matcher = FuzzyMatcher::new(query);
+        let is_match = |keyword: &str| matcher.matches_term(keyword);
+        let similar =
+            AttributeFilter::from_keywords(attribute, matcher.get_prefix(), is_match, budget)?;
+        let keyword_count: i64 = (similar.intervals.iter())
+            .map(|(lower, upper)| upper - lower + 1)
+            .sum();
+        if keyword_count <= query.max_expansions.into() {
+            return Ok(similar);
+        }
+        // The dictionary also has the keywords of replaced and deleted rows.
+        let mut live_cells = BTreeSet::new();
+        let rows = AccessPlan::new(self.context, &Filter::from_attribute(similar.clone()))
+            .collect_matches()?;
+        rows.visit_cell_batches(attribute.column, budget, |row_ids, cells| {
+            for (&row_id, &cell) in row_ids.iter().zip(cells) {
+                attribute.visit_values(row_id, cell, |value| {
+                    live_cells.extend(similar.matches_value(value).then_some(value))
+                });
+            }
+        })?;
+        let mut candidates: Vec<_> = (live_cells.into_iter())
+            .filter_map(|cell| attribute.get_keyword(cell))
+            .filter_map(|keyword| Some((keyword, matcher.compute_similarity(keyword)?)))
+            .collect();
+        FuzzyMatcher::sort_candidates(&mut candidates);
+        let keywords: Vec<_> = (candidates.iter().take(query.max_expansions as usize))
+            .map(|&(keyword, _)| Scalar::String(keyword.to_owned()))
+            .collect();
+        AttributeFilter::from_terms(attribute, &keywords)
     }
 
     /// Each completed phrase has the weight of all tokens and completions together, and the best one counts.

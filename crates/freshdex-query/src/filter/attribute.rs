@@ -164,6 +164,7 @@ impl<'a> Attribute<'a> {
 }
 
 /// Matches the rows in which an attribute has a value in one of some intervals.
+#[derive(Clone)]
 pub(crate) struct AttributeFilter<'a> {
     pub attribute: Attribute<'a>,
     /// Ascending and disjoint.
@@ -390,7 +391,7 @@ impl<'a> AttributeFilter<'a> {
     }
 
     #[inline]
-    fn matches_value(&self, value: i64) -> bool {
+    pub fn matches_value(&self, value: i64) -> bool {
         if let [(lower, upper)] = self.intervals[..] {
             (lower <= value) & (value <= upper)
         } else if self.keyword_bitmap.is_empty() {

@@ -21,12 +21,7 @@ impl<'a> TextSearcher<'a> {
     /// Matches entries with a similar term. As in Lucene, all terms have the weight of the commonest, times their similarity.
     pub fn prepare_fuzzy(self, query: &FuzzyQuery) -> Result<TextQuery<'a>> {
         let mut candidates = self.list_similar_terms(&FuzzyMatcher::new(query))?;
-        candidates.sort_unstable_by(|left, right| {
-            right
-                .1
-                .total_cmp(&left.1)
-                .then_with(|| left.0.cmp(&right.0))
-        });
+        FuzzyMatcher::sort_candidates(&mut candidates);
         candidates.dedup();
         let mut terms = Vec::new();
         let mut max_count = 0;

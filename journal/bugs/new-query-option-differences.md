@@ -1,0 +1,15 @@
+# Small differences from OpenSearch in query options, one of which deleted every row
+
+**Found by** the client tester; `dd3df4c` has them too.
+
+| Input | Wrong result | Fix |
+|---|---|---|
+| `must_not` of `ids` with `null` or an empty id, or of an empty `dis_max`; `slice: null` | `_delete_by_query` deleted every row | 400, as in OpenSearch |
+| A fuzzy `match` on a `keyword` | `max_expansions` was ignored | It takes the most similar keywords of live rows. Only if the dictionary has more than the limit, one more pass over the matches finds those |
+| `multi_match` names a field twice | The boosts multiplied | The last boost of a pattern counts |
+| `docvalue_fields` in the URL and the body | Only the URL's counted | Both count |
+
+**No bug.** Two further differences follow from the manual, which now lists them. `exists` on an object skips a child that is not searchable, also if it has `store: true`.
+An exclusion in `filter_path` keeps empty arrays and objects; dropping them would break programs that read `hits.hits`, and give users nothing.
+
+**Test.** 14 new requests of `tests/compatibility/query_cases.py` differed from OpenSearch 3.5 before the fixes.
