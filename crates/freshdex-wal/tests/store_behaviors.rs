@@ -21,9 +21,10 @@ use object_store::{
     ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PUT_LATENCY: Duration = Duration::from_millis(300);
+const GET_INTERVAL: Duration = Duration::from_millis(8);
 
 /// Answers 409 to a PUT while another one on its key is in flight, drops a PUT whose client disconnects, and refuses
 /// every hundredth key of a DeleteObjects request.
@@ -33,6 +34,8 @@ struct StrictStore {
     paths_in_flight: Mutex<BTreeSet<Path>>,
     max_put_count: AtomicUsize,
     requested_deletion_count: Arc<AtomicUsize>,
+    /// If set, GETs are served in arrival order, one per [`GET_INTERVAL`], also after their client has disconnected.
+    queue_end_time: Mutex<Option<Instant>>,
 }
 
 struct PutGuard<'a>(&'a StrictStore, &'a Path);
@@ -83,6 +86,13 @@ impl ObjectStore for StrictStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let reply_time = self.queue_end_time.lock().as_mut().map(|end_time| {
+            *end_time = Instant::now().max(*end_time) + GET_INTERVAL;
+            *end_time
+        });
+        if let Some(reply_time) = reply_time {
+            sleep_until(reply_time).await;
+        }
         self.objects.get_opts(path, options).await
     }
 
@@ -208,4 +218,19 @@ async fn failing_requests_of_some_indexes_delay_no_other_index() {
     timeout(PUT_LATENCY, &mut failing_puts).await.unwrap_err();
     let put = store.put_object("indexes/4/0", Bytes::new());
     timeout(PUT_LATENCY * 11 / 10, put).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_do_not_saturate_a_store_with_a_limited_request_rate() {
+    let (store, endpoint) = create_store();
+    *endpoint.queue_end_time.lock() = Some(Instant::now());
+    let (reader_count, read_count) = (64, 20);
+    let read_objects = async |_| {
+        for _ in 0..read_count {
+            store.get_object("indexes/1/0/manifest", 0).await;
+        }
+    };
+    let unhedged_duration = GET_INTERVAL * reader_count * read_count;
+    let reads = join_all((0..reader_count).map(&read_objects));
+    timeout(3 * unhedged_duration, reads).await.unwrap();
 }

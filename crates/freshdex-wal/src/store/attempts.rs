@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 
+use super::hedge_budget::ExhaustedBudget;
 use super::{RequestDescriptor, Store, StoreOperation};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
@@ -20,7 +21,7 @@ pub(super) const MIN_BYTES_PER_SECOND: f64 = 16e6;
 /// It has at most two attempts at a time, and the delay doubles whenever one is replaced.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_BULK_HEDGE_DELAY: Duration = Duration::from_secs(16);
-/// Without a budget, a request is still repeated after this many hedge delays, because its connection may be dead.
+/// Without a budget of bytes, a request is still repeated after this many hedge delays, because its connection may be dead.
 const MAX_DENIED_HEDGE_COUNT: u32 = 8;
 const WARNING_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -153,8 +154,9 @@ impl Store {
                         Poll::Pending => None,
                     });
                 match finished {
-                    Some((_, Ok(value))) => {
+                    Some((index, Ok(value))) => {
                         self.record_answer();
+                        self.hedge_budget.record_answer(index == 0);
                         request.record_answer(self.runtime.get_time());
                         return Poll::Ready(value);
                     }
@@ -175,9 +177,14 @@ impl Store {
                         let is_hedge = !attempts.is_empty();
                         if is_hedge
                             && denied_count < MAX_DENIED_HEDGE_COUNT
-                            && !self.hedge_budget.charge_hedge(schedule.size_bytes)
+                            && let Err(budget) = self.hedge_budget.charge_hedge(
+                                self.runtime.get_time(),
+                                path,
+                                schedule.size_bytes,
+                            )
                         {
-                            denied_count += 1;
+                            // The budget of requests refills with time, so it needs no exception.
+                            denied_count += u32::from(matches!(budget, ExhaustedBudget::Bytes));
                             timer = self.runtime.sleep(hedge_delay);
                             continue;
                         }
