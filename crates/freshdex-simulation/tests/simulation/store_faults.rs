@@ -337,3 +337,37 @@ fn drain_to_the_only_other_node_ends_soon_after_its_fault() {
         },
     );
 }
+
+#[test]
+fn new_coordinator_replaces_a_successor_that_has_lost_the_store() {
+    let topology = Topology {
+        node_count: 5,
+        shard_count: 5,
+        ..TOPOLOGY
+    };
+    run_directed(2 * SEED_COUNT, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(10 * SECOND).await;
+        let status = cluster.wait_until_green().await?;
+        let mut shards = status.shards.iter();
+        let shard = shards.find(|shard| shard.owner.as_ref() == Some(&status.coordinator));
+        let standby: usize = shard.context("the coordinator owns no shard")?.standbys[0].parse()?;
+        let coordinator = status.coordinator.parse()?;
+        let fails_reads = fixture.seed % 2 == 0;
+        cluster.store.add_rule(FAULT_DURATION, move |request| {
+            (request.machine == standby && (fails_reads || request.method == Method::Put))
+                .then_some(StoreFault::Fail)
+        });
+        cluster.kill_node(coordinator);
+        sleep(15 * SECOND).await;
+        let mut gateways = cluster.list_gateways();
+        gateways.retain(|node| node.process.machine != standby);
+        ensure!(
+            fixture.commits_write_within(&gateways[0], SECOND).await,
+            "the owner without the store keeps the shard"
+        );
+        cluster.start_node(coordinator);
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}

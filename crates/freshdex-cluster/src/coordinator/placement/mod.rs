@@ -351,7 +351,7 @@ impl Planner<'_> {
     }
 
     /// Returns a usable node without a replica: in another zone, then the least loaded, then the one that has most in
-    /// common with the replicas. Only a shard without an owner goes to a node that is not known to have the space, which
+    /// common with the replicas. Only a shard without a working owner goes to a node that is not known to have the space, which
     /// stale files may occupy.
     fn choose_new_node(
         &self,
@@ -362,8 +362,13 @@ impl Planner<'_> {
         if self.input.has_silent_member {
             return None;
         }
-        let ignores_space = placement.owner.is_none()
-            && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
+        let ignores_space = match placement.owner {
+            None => self.input.recent_loss_count == 0 || condition.size_bytes.is_none(),
+            // Without the store, a takeover never ends, and no size is reported.
+            Some(owner) => {
+                self.get_severity(owner) == Severity::WithoutStore && condition.size_bytes.is_none()
+            }
+        };
         let accepts_unhealthy = condition.is_owner_blocked
             || placement.list_replicas().all(|replica| {
                 self.draining.contains(&replica)
