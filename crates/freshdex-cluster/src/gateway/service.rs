@@ -111,6 +111,7 @@ impl Gateway {
         if operations.is_some() {
             credit.reserve_bytes(size_bytes as u64)?;
         }
+        let preceding_request = self.start_commit_confirmation();
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let request = WriteRequest {
@@ -141,12 +142,14 @@ impl Gateway {
             let attempt_duration = self.runtime.get_elapsed(arrival_time);
             Box::pin(self.delay_new_fields(index.id, request_age, attempt_duration)).await;
         }
-        result.unwrap_or_else(|_| {
+        let reply = result.unwrap_or_else(|_| {
             Err(Error::new(
                 ErrorKind::OutcomeUnknown,
                 "the node is stopping",
             ))
-        })
+        })?;
+        self.confirm_commit(index, preceding_request).await?;
+        Ok(reply)
     }
 
     /// Starts again on the children if the index is split meanwhile.

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
+use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
@@ -381,6 +384,88 @@ fn sole_voter_answers_while_each_get_takes_two_seconds() {
         ensure!(
             !results.contains(&false),
             "a read failed or waited for a second GET"
+        );
+        Ok(())
+    });
+}
+
+/// Deletes an index of the coordinator while its clock is stopped, and with `pauses_voters` also theirs. Returns whether
+/// the coordinator then acknowledges a write to that index.
+async fn write_after_missed_deletion(fixture: &Fixture, pauses_voters: bool) -> Result<bool> {
+    let (cluster, coordinator) = (&fixture.workload.cluster, fixture.find_coordinator());
+    let machine = coordinator.process.machine;
+    let mut owned_index = None;
+    for number in 0..20 {
+        let body = br#"{"settings":{"number_of_shards":1,"number_of_replicas":0}}"#;
+        let definition = parse_index_definition(&format!("shop{number}"), body)?;
+        let creation =
+            coordinator.call_node(|node| async move { node.create_index(definition).await });
+        let index = creation.await.context("the node is running")??;
+        let mut shards = cluster.wait_until_green().await?.shards.into_iter();
+        if shards.any(|shard| {
+            shard.index == index.definition.name && shard.owner == Some(machine.to_string())
+        }) {
+            owned_index = Some(index);
+            break;
+        }
+    }
+    let index = owned_index.context("incomplete schedule: the coordinator owns no shard")?;
+    let paused_machines = &match pauses_voters {
+        true => fixture.list_voters()?,
+        false => vec![machine],
+    };
+    let (paused, others): (Vec<_>, Vec<_>) = (cluster.list_gateways().into_iter())
+        .partition(|node| paused_machines.contains(&node.process.machine));
+    let other_machines = Vec::from_iter(others.iter().map(|node| node.process.machine));
+    (cluster.network).add_partition(paused_machines, &other_machines, LOSS, 22 * SECOND);
+    cluster.store.fail_lease_puts(machine, 22 * SECOND);
+    let voters = paused_machines
+        .iter()
+        .copied()
+        .filter(|voter| *voter != machine);
+    fixture.block_store(voters.collect(), 22 * SECOND);
+    for node in paused {
+        node.process.pause_with_stopped_clock(20 * SECOND);
+    }
+    let name = index.definition.name.clone();
+    let deletion = others[0].call_node(|node| async move { node.delete_index(&name).await });
+    let deletion = timeout(20 * SECOND, deletion)
+        .await
+        .context("incomplete schedule: no deletion during the pause")?;
+    deletion.context("the node is running")??;
+    let write = coordinator.call_node(|node| async move {
+        write_rows(
+            &node,
+            &index,
+            OperationKind::Index,
+            &["key"],
+            &serde_json::json!({}),
+        )
+        .await
+    });
+    let is_acknowledged = write.await.context("the node is running")?.is_ok();
+    sleep(2 * SECOND).await;
+    Ok(is_acknowledged)
+}
+
+#[test]
+fn replaced_coordinator_with_a_stopped_clock_acknowledges_no_write_to_a_deleted_index() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        ensure!(
+            !write_after_missed_deletion(fixture, false).await?,
+            "lost write: it was acknowledged in a deleted index"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a write to a deleted index is acknowledged")]
+fn known_issue_all_voters_with_stopped_clocks_acknowledge_a_write_to_a_deleted_index() {
+    run_directed(SEED_COUNT, create_replicated_topology(5), async |fixture| {
+        ensure!(
+            !write_after_missed_deletion(fixture, true).await?,
+            "known issue: a write to a deleted index is acknowledged"
         );
         Ok(())
     });
