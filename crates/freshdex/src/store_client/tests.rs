@@ -10,7 +10,9 @@ use http::request::Parts;
 use http::{Method, Response};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
-use object_store::{ObjectStoreExt, PutOptions};
+use object_store::client::HttpConnector;
+use object_store::{ClientOptions, ObjectStoreExt, PutOptions};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 use super::*;
@@ -364,4 +366,33 @@ async fn proxy_without_request_ids_that_stores_nothing_fails_the_probe() {
     };
     let result = tokio::time::timeout(std::time::Duration::from_secs(20), two_probes).await;
     result.expect("the probe was not repeated");
+}
+
+#[tokio::test]
+async fn cancelled_conditional_put_keeps_its_connection_until_a_timeout() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/key", listener.local_addr().unwrap());
+    let options = ClientOptions::new()
+        .with_allow_http(true)
+        .with_timeout_disabled();
+    let client = StoreConnector::default().connect(&options).unwrap();
+    for condition in ["if-none-match", "if-match"] {
+        let request = http::Request::put(&url).header(condition, "*");
+        let request = request.body("body".to_owned().into()).unwrap();
+        let receive_request = async {
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.readable().await.unwrap();
+            stream
+        };
+        let start_time = tokio::time::Instant::now();
+        let mut stream = tokio::select! {
+            response = client.execute(request) => panic!("unexpected {response:?}"),
+            stream = receive_request => stream,
+        };
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        assert!(
+            start_time.elapsed() >= transport::CANCELLED_PUT_TIMEOUT,
+            "{condition}"
+        );
+    }
 }

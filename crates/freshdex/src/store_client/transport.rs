@@ -5,10 +5,14 @@
 //! with a 2xx status that are not from the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use freshdex_wal::store::PacingRate;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::StatusCode;
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -31,6 +35,11 @@ const RATE_LIMIT_STATUSES: [StatusCode; 2] = [
     StatusCode::SERVICE_UNAVAILABLE,
 ];
 const MAX_QUOTED_BODY_BYTES: usize = 512;
+
+/// How long a conditional PUT may continue after its caller has dropped it.
+pub(super) const CANCELLED_PUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A larger PUT is aborted at once, because it would compete with its hedge for bandwidth.
+const MAX_CONTINUED_PUT_BYTES: usize = 1 << 20;
 
 /// The store does not know the request's target, or does not support or accept the request.
 #[derive(Debug, thiserror::Error)]
@@ -98,6 +107,38 @@ struct StoreService {
     validator: Arc<ResponseValidator>,
 }
 
+/// A request that continues for [`CANCELLED_PUT_TIMEOUT`] if it is dropped before its response.
+///
+/// MinIO can finish a conditional PUT whose connection has closed, and overwrite one that has succeeded meanwhile.
+struct ConditionalPut(Option<BoxFuture<'static, Result<HttpResponse, HttpError>>>);
+
+impl Drop for ConditionalPut {
+    fn drop(&mut self) {
+        if let Some(response) = self.0.take()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(tokio::time::timeout(CANCELLED_PUT_TIMEOUT, response));
+        }
+    }
+}
+
+async fn send_request(
+    client: &HttpClient,
+    request: HttpRequest,
+) -> Result<HttpResponse, HttpError> {
+    let headers = request.headers();
+    let is_conditional = headers.contains_key(IF_MATCH) || headers.contains_key(IF_NONE_MATCH);
+    if !is_conditional || request.body().content_length() > MAX_CONTINUED_PUT_BYTES {
+        return client.execute(request).await;
+    }
+    let client = client.clone();
+    let mut put = ConditionalPut(None);
+    let pending_response = async move { client.execute(request).await };
+    let response = put.0.insert(pending_response.boxed()).await;
+    put.0 = None;
+    response
+}
+
 fn create_failure(message: String) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(message))
 }
@@ -114,7 +155,7 @@ impl HttpService for StoreService {
             .is_some();
         let operation = Operation::from_request(&request);
         let response = match request.extensions_mut().remove::<PacingRate>() {
-            None => self.client.execute(request).await?,
+            None => send_request(&self.client, request).await?,
             Some(rate) if request.body().is_empty() => {
                 pace_download(self.client.execute(request).await?, rate)
             }
