@@ -116,21 +116,106 @@ pub(crate) enum OwnerReport {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::commit::{BatchId, Payload};
+    use crate::rpc::{Body, Header, Message};
+
+    const KEY: ShardKey = ShardKey {
+        index_id: 1,
+        shard_id: 2,
+    };
+    const POSITION: LogPosition = LogPosition {
+        epoch: 7,
+        sequence: 8,
+    };
+
+    fn decode_body<T: serde::de::DeserializeOwned + 'static>(encoded: &[u8]) -> T {
+        let message = Message::decode_message(&encoded.to_vec().into()).unwrap();
+        message.body.decode_value().unwrap()
+    }
+
+    /// `released_bytes` is the message as commit dd3df4c encodes it, and `ReleasedFields` are its fields there.
+    fn check_compatibility<N, ReleasedFields>(
+        released_bytes: &[u8],
+        create_value: impl Fn(Option<LogPosition>) -> N,
+    ) where
+        N: Notification + std::fmt::Debug,
+        ReleasedFields: Serialize + serde::de::DeserializeOwned + Send + 'static,
+    {
+        let encode_body = |body| {
+            let (header, mut encoded) = (Header::Notification(N::KIND), Vec::new());
+            Message { header, body }.encode_message(&mut encoded);
+            encoded
+        };
+        let describe_bytes = |encoded: &[u8]| format!("{:?}", decode_body::<N>(encoded));
+        assert_eq!(
+            describe_bytes(released_bytes),
+            format!("{:?}", create_value(None))
+        );
+        for log_position in [None, Some(POSITION)] {
+            let encoded = encode_body(Body::new(create_value(log_position)));
+            assert_eq!(
+                describe_bytes(&encoded),
+                format!("{:?}", create_value(log_position))
+            );
+            let released_fields: ReleasedFields = decode_body(&encoded);
+            assert_eq!(encode_body(Body::new(released_fields)), released_bytes);
+        }
+    }
 
     #[test]
-    fn log_position_is_compatible_with_cluster_version_2() {
-        let key = ShardKey {
-            index_id: 1,
-            shard_id: 2,
+    fn subscription_is_compatible_with_cluster_version_2() {
+        type Fields = (u32, ShardKey, NodeId, Timestamp, Timestamp, Option<u64>);
+        let released_bytes = [0, 4, 0, 1, 2, 3, 244, 3, 144, 3, 1, 6];
+        check_compatibility::<_, Fields>(&released_bytes, |log_position| {
+            StreamMessage::Subscription(Subscription {
+                key: KEY,
+                standby: NodeId(3),
+                received_through: Timestamp(500),
+                applied_through: Timestamp(400),
+                gap_stream_id: Some(6),
+                log_position,
+            })
+        });
+    }
+
+    #[test]
+    fn replication_is_compatible_with_cluster_version_2() {
+        type Fields = (
+            ShardKey,
+            u64,
+            Timestamp,
+            Vec<CommittedBatch>,
+            Watermark,
+            u64,
+        );
+        let released_bytes = [
+            0, 5, 1, 2, 6, 244, 3, 2, 216, 4, 9, 3, 10, 0, 3, 114, 111, 119, 7, 8, 216, 4, 9, 3,
+            10, 1, 7, 8, 7, 188, 5, 11,
+        ];
+        let create_batch = |payload| {
+            Arc::new(CommittedBatch {
+                timestamp: Timestamp(600),
+                steady_time: Timestamp(9),
+                id: BatchId {
+                    gateway: NodeId(3),
+                    sequence: 10,
+                },
+                payload,
+                replay_point: POSITION,
+            })
         };
-        let fields = (key, NodeId(3), Timestamp(5), Timestamp(4), Some(6_u64));
-        let encoded = postcard::to_io(&fields, Vec::new()).unwrap();
-        let mut subscription: Subscription = postcard::from_bytes(&encoded).unwrap();
-        assert_eq!(subscription.log_position, None);
-        subscription.log_position = Some(LogPosition::START);
-        let encoded = postcard::to_io(&subscription, Vec::new()).unwrap();
-        assert_eq!(postcard::from_bytes(&encoded), Ok(fields));
-        let decoded: Subscription = postcard::from_bytes(&encoded).unwrap();
-        assert_eq!(decoded.log_position, subscription.log_position);
+        let batches = [Payload::Operations("row".into()), Payload::Freeze].map(create_batch);
+        check_compatibility::<_, Fields>(&released_bytes, |log_position| Replication {
+            key: KEY,
+            stream_id: 6,
+            after: Timestamp(500),
+            batches: batches.to_vec(),
+            watermark: Watermark {
+                epoch: 7,
+                timestamp: Timestamp(700),
+            },
+            manifest_revision: 11,
+            log_position,
+        });
     }
 }
