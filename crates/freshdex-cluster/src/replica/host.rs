@@ -48,6 +48,8 @@ pub(crate) struct ReplicaHost {
     pub(super) preloads: Preloads,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
+    /// Each stream that sends a backlog to its standby holds a clone.
+    pub(super) backlog_streams: Arc<()>,
     pub query_permits: Semaphore,
     /// The memory of the hits and buckets of running searches, also of those that this node merges.
     pub search_memory: Arc<CreditPool>,
@@ -89,6 +91,7 @@ impl ReplicaHost {
             preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
             unflushed_totals: Arc::default(),
+            backlog_streams: Arc::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             candidate_cache: CandidateCache::new(
                 context.config.max_search_state_bytes as usize / 16,

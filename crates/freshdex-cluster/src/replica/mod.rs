@@ -405,8 +405,11 @@ impl ReplicaSet {
     pub(crate) fn handle_stream_message(&mut self, context: &mut Context, message: StreamMessage) {
         match message {
             StreamMessage::Subscription(subscription) => {
+                let backlog_streams = self.host.backlog_streams.clone();
                 if let Some((owner, _)) = self.find_owner(subscription.key) {
-                    owner.stream.receive_subscription(context, &subscription);
+                    owner
+                        .stream
+                        .receive_subscription(context, &subscription, backlog_streams);
                 }
             }
             StreamMessage::StreamExpired {

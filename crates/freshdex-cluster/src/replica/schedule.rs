@@ -22,7 +22,7 @@ const FULL_RATE_REPLICA_COUNT: usize = 48;
 const MAX_INTERVAL_FACTOR: usize = 16;
 
 /// A replica that has received this much has its housekeeping at the full rate regardless.
-const HOUSEKEEPING_BYTES: u64 = 256 << 10;
+pub(super) const HOUSEKEEPING_BYTES: u64 = 256 << 10;
 
 /// A settled replica's interval doubles this many times from [`HEARTBEAT_INTERVAL`], to 1.6 s.
 const MAX_BACKOFF_EXPONENT: u32 = 4;

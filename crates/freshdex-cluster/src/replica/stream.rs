@@ -7,6 +7,7 @@
 //! would queue a window per acknowledgement, until the link dropped messages and caused the next gap.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
@@ -14,6 +15,7 @@ use freshdex_runtime::Time;
 use freshdex_wal::{EpochEnds, is_beyond_seal};
 
 use super::engine::Engine;
+use super::schedule::HOUSEKEEPING_BYTES;
 use super::{Replication, StreamMessage, Subscription};
 use crate::catalog::{NodeId, ShardKey, Watermark};
 use crate::commit::history::History;
@@ -23,8 +25,8 @@ use crate::rpc::Context;
 
 /// The most bytes that a standby has been sent and has not applied.
 const WINDOW_BYTES: u64 = 32 << 20;
-/// More bytes on their way to a standby mean that the network, and not the standby, limits the stream.
-const MAX_TRANSIT_BYTES: u64 = WINDOW_BYTES / 4;
+/// The least share of a window. A standby with many shards would acknowledge less only at a longer interval.
+const MIN_WINDOW_SHARE_BYTES: u64 = HOUSEKEEPING_BYTES;
 const TARGET_MESSAGE_BYTES: u64 = 1 << 20;
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -47,6 +49,8 @@ struct Subscriber {
     applied_through: Timestamp,
     sent_watermark: Timestamp,
     last_send_time: Time,
+    /// A clone of `ReplicaHost::backlog_streams`, until the stream has first reached the end of the history.
+    backlog_streams: Option<Arc<()>>,
 }
 
 impl StreamSender {
@@ -54,6 +58,7 @@ impl StreamSender {
         &mut self,
         context: &mut Context,
         subscription: &Subscription,
+        backlog_streams: Arc<()>,
     ) {
         let Subscription {
             key,
@@ -96,17 +101,20 @@ impl StreamSender {
                     applied_through,
                     sent_watermark,
                     last_send_time,
+                    backlog_streams: Some(backlog_streams),
                 };
                 self.subscribers.insert(standby, subscriber);
             }
         }
     }
 
+    /// Returns whether so many bytes are on their way to a standby that the network, and not the standby, is the limit.
     pub(super) fn has_backlog(&self, history: &History, ignored_nodes: &BTreeSet<NodeId>) -> bool {
         self.subscribers.iter().any(|(node_id, subscriber)| {
             !ignored_nodes.contains(node_id)
                 && history.get_offset(subscriber.sent_through)
-                    > history.get_offset(subscriber.received_through) + MAX_TRANSIT_BYTES
+                    > history.get_offset(subscriber.received_through)
+                        + subscriber.get_transit_limit() / 4
         })
     }
 
@@ -173,6 +181,14 @@ impl StreamSender {
 }
 
 impl Subscriber {
+    /// Returns the most bytes that are sent and not received. The control loop encodes them all at once, so the streams
+    /// of a node that start with a backlog share one window.
+    fn get_transit_limit(&self) -> u64 {
+        let stream_count =
+            (self.backlog_streams.as_ref()).map_or(1, |streams| Arc::strong_count(streams) - 1);
+        (WINDOW_BYTES / stream_count.max(1) as u64).max(MIN_WINDOW_SHARE_BYTES)
+    }
+
     /// Returns `None` if the history no longer has the batches that the standby needs.
     fn send_batches(
         &mut self,
@@ -186,7 +202,8 @@ impl Subscriber {
         while watermark.timestamp > self.sent_watermark
             || context.get_elapsed(self.last_send_time) >= HEARTBEAT_INTERVAL
         {
-            let window_end = history.get_offset(self.applied_through) + WINDOW_BYTES;
+            let window_end = (history.get_offset(self.applied_through) + WINDOW_BYTES)
+                .min(history.get_offset(self.received_through) + self.get_transit_limit());
             let mut offset = history.get_offset(self.sent_through);
             let end_offset = window_end.min(offset + TARGET_MESSAGE_BYTES);
             let mut batches = Vec::new();
@@ -204,6 +221,9 @@ impl Subscriber {
                 && context.get_elapsed(self.last_send_time) < HEARTBEAT_INTERVAL
             {
                 break;
+            }
+            if offset == history.get_offset(Timestamp::MAX) {
+                self.backlog_streams = None;
             }
             let after = self.sent_through;
             self.sent_through = batches.last().map_or(after, |batch| batch.timestamp);

@@ -83,8 +83,7 @@ fn removed_standby_gets_no_stream_until_it_has_rejoined() {
 
 /// The control loop encodes these messages, and does nothing else meanwhile.
 #[test]
-#[should_panic(expected = "known issue: an owner sends the backlog of all shards at once")]
-fn known_issue_backlog_of_a_returning_standby_is_sent_in_one_poll() {
+fn backlogs_of_a_returning_standby_share_one_window() {
     let max_burst_bytes = AtomicU64::new(0);
     run_directed(
         1,
@@ -95,7 +94,7 @@ fn known_issue_backlog_of_a_returning_standby_is_sent_in_one_poll() {
         },
         async |fixture| {
             let creation = fixture.owner.call_node(|node| async move {
-                let body = br#"{"settings":{"number_of_shards":4},"mappings":{"dynamic":false}}"#;
+                let body = br#"{"settings":{"number_of_shards":8},"mappings":{"dynamic":false}}"#;
                 node.create_index(parse_index_definition("large", body)?)
                     .await
             });
@@ -106,9 +105,11 @@ fn known_issue_backlog_of_a_returning_standby_is_sent_in_one_poll() {
                 .process
                 .pause_process(12 * SECOND);
             let load = fixture.owner.call_node(|node| async move {
-                let source = serde_json::json!({"html": "x".repeat(2 << 20)});
-                for key in (0..24).map(|number| number.to_string()) {
-                    write_rows(&node, &index, OperationKind::Index, &[&key], &source).await?;
+                let source = serde_json::json!({"html": "x".repeat(128 << 10)});
+                let keys = Vec::from_iter((0..32).map(|number| number.to_string()));
+                let keys = Vec::from_iter(keys.iter().map(String::as_str));
+                for _ in 0..24 {
+                    write_rows(&node, &index, OperationKind::Index, &keys, &source).await?;
                 }
                 Ok::<_, freshdex_core::Error>(())
             });
@@ -127,7 +128,7 @@ fn known_issue_backlog_of_a_returning_standby_is_sent_in_one_poll() {
     );
     let max_burst_bytes = max_burst_bytes.into_inner();
     assert!(
-        max_burst_bytes < 8 << 20,
-        "known issue: an owner sends the backlog of all shards at once: {max_burst_bytes} bytes"
+        (16 << 20..48 << 20).contains(&max_burst_bytes),
+        "the owner has sent {max_burst_bytes} bytes of a backlog of 96 MiB at once"
     );
 }
