@@ -125,14 +125,22 @@ impl LoadedTable {
                         old_text_entries.extend(old_entry.map(|old_entry| (family_id, old_entry)));
                     }
                     let record = segment.decode_payload(segment.get_payload(ordinal), &arena);
-                    if updater.replace_row(entry, filter_record(record, manifest.hash_range))? {
+                    let record = filter_record(record, manifest.hash_range);
+                    // As in a load, an id that has never had an own key gets no state.
+                    let state = updater
+                        .writer
+                        .get_view()
+                        .read_bits(STATE_COLUMN, entry.row_id);
+                    if record.is_empty() && state == 0 {
+                        continue;
+                    }
+                    if updater.replace_row(entry, record)? {
                         self.remembered_deletes.push(entry);
                     }
                 }
             }
             file.verify_content(ROWS_FAMILY, store)?;
         }
-        updater.finish_update();
 
         // A row with several new records has listed the same entry for each.
         old_text_entries.sort_unstable_by_key(|(family_id, entry)| (*family_id, entry.version));

@@ -133,6 +133,7 @@ impl ShardOpener {
                 row_segments.collect(),
                 manifest.flushed.version,
                 manifest.hash_range,
+                manifest.has_inherited_files(),
             )
         })?;
         let loader = DirectoryLoader::new(layout, records);

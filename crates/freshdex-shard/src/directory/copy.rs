@@ -56,7 +56,6 @@ impl DirectoryCopy {
                 updater.replace_row(entry, &record)?;
             }
         }
-        updater.finish_update();
         while self.writer.reclaim_garbage() > 0 {}
         self.version = point.version;
         Ok(changes.len())

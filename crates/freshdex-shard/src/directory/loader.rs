@@ -32,6 +32,11 @@ const RANGE_ROW_COUNT: usize = 64 * BLOCK_ROW_COUNT;
 pub trait RowRecords {
     fn get_row_id_bound(&self) -> RowId;
 
+    /// Returns the initial capacity of the key table.
+    fn estimate_key_count(&self) -> usize {
+        self.get_row_id_bound() as usize
+    }
+
     /// Returns the last change and the record of each row of `row_ids`, in order.
     fn read_records<'a>(
         &'a self,
@@ -49,6 +54,11 @@ pub struct StoredRecords {
     /// Per row id: the index of the segment and the ordinal.
     locations: Vec<(u32, u32)>,
     hash_range: Option<HashRange>,
+    /// Per row id: whether an older record than the newest has a key in `hash_range`. Empty without inherited files.
+    ///
+    /// Only such a free id needs its version in the directory, which makes merges keep its newest record. So the columns
+    /// of one child among many stay sparse.
+    hides_own_key: Vec<bool>,
 }
 
 impl StoredRecords {
@@ -57,6 +67,7 @@ impl StoredRecords {
         segments: Vec<Arc<StoredSegment>>,
         max_version: Version,
         hash_range: Option<HashRange>,
+        has_inherited_files: bool,
     ) -> Result<Self> {
         let row_id_bound = segments
             .iter()
@@ -71,20 +82,36 @@ impl StoredRecords {
             )));
         }
         let mut locations = vec![NO_RECORD; row_id_bound];
+        let mut hides_own_key = vec![false; if has_inherited_files { row_id_bound } else { 0 }];
+        let mut arena = Bump::new();
         for (segment_index, segment) in (0..).zip(&segments) {
             for (ordinal, row_id) in (0..).zip(segment.list_row_ids()) {
-                locations[row_id as usize] = (segment_index, ordinal);
+                let (old_index, old_ordinal) =
+                    std::mem::replace(&mut locations[row_id as usize], (segment_index, ordinal));
+                if let Some(is_hidden @ false) = hides_own_key.get_mut(row_id as usize)
+                    && let Some(old_segment) = segments.get(old_index as usize)
+                {
+                    arena.reset();
+                    let record =
+                        old_segment.decode_payload(old_segment.get_payload(old_ordinal), &arena);
+                    *is_hidden = !filter_record(record, hash_range).is_empty();
+                }
             }
         }
         let is_free = |&mut (index, ordinal): &mut (u32, u32)| {
             let segment = segments.get(index as usize);
             segment.is_none_or(|segment| segment.measure_payload(segment.get_payload(ordinal)) == 0)
         };
-        while locations.pop_if(is_free).is_some() {}
+        let min_row_id_bound = hides_own_key
+            .iter()
+            .rposition(|&is_hidden| is_hidden)
+            .map_or(0, |row_id| row_id + 1);
+        while locations.len() > min_row_id_bound && locations.pop_if(is_free).is_some() {}
         Ok(Self {
             segments,
             locations,
             hash_range,
+            hides_own_key,
         })
     }
 }
@@ -92,6 +119,14 @@ impl StoredRecords {
 impl RowRecords for StoredRecords {
     fn get_row_id_bound(&self) -> RowId {
         self.locations.len() as RowId
+    }
+
+    fn estimate_key_count(&self) -> usize {
+        let locations = self.locations.iter();
+        match self.hides_own_key.is_empty() {
+            true => locations.filter(|&&location| location != NO_RECORD).count(),
+            false => 0,
+        }
     }
 
     fn read_records<'a>(
@@ -117,8 +152,11 @@ impl RowRecords for StoredRecords {
             records[offset] = (segment.get_entry(ordinal), payload);
         }
         for (offset, segment, _) in locations {
-            let (_, record) = &mut records[offset];
+            let (entry, record) = &mut records[offset];
             *record = filter_record(segment.decode_payload(record, arena), self.hash_range);
+            if record.is_empty() && self.hides_own_key.get(entry.row_id as usize) == Some(&false) {
+                entry.version = 0;
+            }
         }
         records
     }
@@ -187,7 +225,11 @@ struct KeywordLookup<'a> {
 
 impl<R: RowRecords> DirectoryLoader<R> {
     pub fn new(layout: Arc<Layout>, records: R) -> Self {
-        let writer = DirectoryWriter::new(layout, records.get_row_id_bound());
+        let writer = DirectoryWriter::with_key_capacity(
+            layout,
+            records.get_row_id_bound(),
+            records.estimate_key_count(),
+        );
         let directory = writer.get_directory().clone();
         let shared = Mutex::new(SharedState {
             writer,

@@ -14,6 +14,7 @@ mod column;
 mod commit_point;
 mod copy;
 mod dictionary;
+mod free_rows;
 mod kernels;
 mod key_range;
 mod list_blocks;
@@ -52,7 +53,7 @@ pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
 use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN};
-use crate::memory::{AtomicArray, GrowingList, HashIndex, LazyBox, ThinBytes};
+use crate::memory::{AdaptiveArray, AtomicArray, GrowingList, HashIndex, LazyBox, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
@@ -78,7 +79,7 @@ impl Deref for Directory {
 pub struct DirectoryCells {
     columns: GrowingList<Column>,
     /// Per row: the address of its newest undo record.
-    undo_heads: AtomicArray,
+    undo_heads: AdaptiveArray,
     /// Per block: the version of its last change, times 64, plus the offset of the changed row.
     block_changes: AtomicArray,
     /// Per block: the bitmap of existing rows.
@@ -149,7 +150,7 @@ impl Directory {
         let attribute_count = layout.attributes.len();
         let cells = Arc::new(DirectoryCells {
             columns: GrowingList::new(layout.columns.len(), |id| Column::new(layout.columns[id])),
-            undo_heads: AtomicArray::default(),
+            undo_heads: AdaptiveArray::default(),
             block_changes: AtomicArray::default(),
             existing_rows: AtomicArray::default(),
             keys: HashIndex::with_capacity(key_count),

@@ -43,7 +43,7 @@ impl<'a> CellPrefetches<'a> {
     /// Adds what every change of a row touches.
     #[inline]
     pub fn push_bookkeeping(&mut self, row_id: RowId) {
-        self.push_word(self.directory.undo_heads.find_word(row_id));
+        self.push_word(self.directory.undo_heads.find_address(row_id));
         self.push_word(self.directory.block_changes.find_word(get_block(row_id)));
     }
 

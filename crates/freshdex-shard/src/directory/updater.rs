@@ -22,7 +22,6 @@ pub struct DirectoryUpdater<'a> {
     cells: Vec<u64>,
     /// Of the current record, by attribute id.
     values: Vec<Vec<i64>>,
-    has_used_free_ids: bool,
 }
 
 impl<'a> DirectoryUpdater<'a> {
@@ -34,7 +33,6 @@ impl<'a> DirectoryUpdater<'a> {
             attribute_ids: Vec::new(),
             cells: vec![0; layout.columns.len()],
             values: vec![Vec::new(); layout.attributes.len()],
-            has_used_free_ids: false,
         }
     }
 
@@ -70,7 +68,7 @@ impl<'a> DirectoryUpdater<'a> {
             writer.stage_key_removal(row_id);
             if let Some(key) = key {
                 writer.stage_key(row_id, key, hash_key(key));
-                self.has_used_free_ids = true;
+                writer.reserve_row(row_id);
             }
         }
         for ids in [&mut self.plain_columns, &mut self.attribute_ids] {
@@ -110,12 +108,6 @@ impl<'a> DirectoryUpdater<'a> {
                 ColumnContent::Stamp(_) => self.plain_columns.push(column_id),
                 ColumnContent::Attribute(attribute_id) => self.attribute_ids.push(attribute_id),
             }
-        }
-    }
-
-    pub fn finish_update(self) {
-        if self.has_used_free_ids {
-            self.writer.remove_used_ids();
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::layout::{
     AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, PRESENCE_COLUMN, SEQUENCE_NUMBER_COLUMN,
     STATE_COLUMN,
 };
-use crate::memory::{ThinBytes, list_bits};
+use crate::memory::{ThinBytes, list_bits, prefetch_line};
 
 /// Undo chains up to this length are walked without consulting the commit point's cache.
 const UNCACHED_UNDO_RECORD_COUNT: usize = 6;
@@ -108,7 +108,7 @@ impl<'a> DirectoryView<'a> {
     #[inline]
     pub(super) fn prefetch_later_changes(&self, block: u32) {
         if let Some(row_id) = self.find_last_change(block + 2 * PREFETCH_BLOCK_COUNT) {
-            self.directory.undo_heads.prefetch_word(row_id);
+            prefetch_line(self.directory.undo_heads.find_address(row_id));
             self.directory.columns[STATE_COLUMN].prefetch_block(get_block(row_id));
         }
         if let Some(row_id) = self.find_last_change(block + PREFETCH_BLOCK_COUNT) {
@@ -216,7 +216,7 @@ impl<'a> DirectoryView<'a> {
             list_bits(early_blocks).filter_map(|offset| self.find_last_change(first_block + offset))
         };
         for row_id in list_changes() {
-            self.directory.undo_heads.prefetch_word(row_id);
+            prefetch_line(self.directory.undo_heads.find_address(row_id));
             self.directory.columns[STATE_COLUMN].prefetch_block(get_block(row_id));
         }
         load_span();

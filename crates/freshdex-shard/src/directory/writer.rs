@@ -2,8 +2,7 @@
 //!
 //! A change is staged cell by cell and then committed, so that one undo record covers it.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshdex_core::{RowId, Timestamp, Version};
@@ -12,6 +11,7 @@ use parking_lot::Mutex;
 use super::column::Column;
 use super::commit_point::CommitState;
 use super::dictionary::KeywordReferences;
+use super::free_rows::FreeRows;
 use super::list_blocks::ListCounts;
 use super::presence::PresenceSet;
 use super::undo::{UndoChunk, UndoLog};
@@ -53,7 +53,7 @@ pub struct DirectoryWriter {
     /// No row from this id on has a key. Between batches, the one before it has.
     used_row_id_bound: RowId,
     /// The unused ids below `row_id_bound`. Taking the lowest makes ids a function of the table's content alone.
-    free_rows: BinaryHeap<Reverse<RowId>>,
+    free_rows: FreeRows,
     /// The first element is the row's state. Those of address columns own their values.
     staged_cells: Vec<(ColumnId, u64)>,
     undo_log: UndoLog,
@@ -68,6 +68,14 @@ pub struct DirectoryWriter {
 impl DirectoryWriter {
     /// Creates a directory whose rows below `row_id_bound` the caller loads.
     pub fn new(layout: Arc<Layout>, row_id_bound: RowId) -> Self {
+        Self::with_key_capacity(layout, row_id_bound, row_id_bound as usize)
+    }
+
+    pub(super) fn with_key_capacity(
+        layout: Arc<Layout>,
+        row_id_bound: RowId,
+        key_count: usize,
+    ) -> Self {
         Self {
             keyword_references: layout
                 .attributes
@@ -75,7 +83,7 @@ impl DirectoryWriter {
                 .map(|_| KeywordReferences::default())
                 .collect(),
             list_counts: vec![ListCounts::default(); layout.attributes.len()],
-            directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
+            directory: Arc::new(Directory::new(layout, key_count)),
             batch_number: 0,
             text_totals: TextTotals::default(),
             version: 0,
@@ -83,7 +91,7 @@ impl DirectoryWriter {
             row_count: 0,
             row_id_bound,
             used_row_id_bound: row_id_bound,
-            free_rows: BinaryHeap::new(),
+            free_rows: FreeRows::default(),
             staged_cells: vec![(STATE_COLUMN, 0)],
             undo_log: UndoLog::default(),
             garbage: VecDeque::new(),
@@ -137,7 +145,7 @@ impl DirectoryWriter {
     /// Returns the highest id with a key, if a lower one is free.
     pub fn find_movable_row(&mut self) -> Option<RowId> {
         self.lower_used_row_id_bound();
-        let &Reverse(free_row_id) = self.free_rows.peek()?;
+        let free_row_id = self.free_rows.find_lowest_id()?;
         (free_row_id < self.used_row_id_bound).then(|| self.used_row_id_bound - 1)
     }
 
@@ -158,35 +166,26 @@ impl DirectoryWriter {
 
     /// Returns the lowest unused row id.
     pub fn allocate_row(&mut self) -> RowId {
-        self.free_rows.pop().map_or_else(
-            || {
-                self.row_id_bound += 1;
-                self.row_id_bound - 1
-            },
-            |Reverse(row_id)| row_id,
-        )
+        let Some(row_id) = self.free_rows.find_lowest_id() else {
+            self.row_id_bound += 1;
+            return self.row_id_bound - 1;
+        };
+        self.reserve_row(row_id);
+        row_id
     }
 
     pub(super) fn free_row(&mut self, row_id: RowId) {
-        self.free_rows.push(Reverse(row_id));
+        self.free_rows.insert_id(row_id);
     }
 
-    /// Removes the ids from the free list that have got a key without [`Self::allocate_row`].
-    pub(super) fn remove_used_ids(&mut self) {
-        let mut row_ids = std::mem::take(&mut self.free_rows).into_vec();
-        let keys = &self.directory.columns[KEY_COLUMN];
-        // An id that was used and freed again is listed twice.
-        let mut is_listed = vec![false; self.row_id_bound as usize];
-        row_ids.retain(|&Reverse(row_id)| {
-            keys.load_bits(row_id) == 0 && !std::mem::replace(&mut is_listed[row_id as usize], true)
-        });
-        self.free_rows = row_ids.into();
+    /// Allocates a given free id.
+    pub(super) fn reserve_row(&mut self, row_id: RowId) {
+        self.free_rows.remove_id(row_id);
     }
 
     /// Raises the row id bound above `row_id`. The new ids are free.
     pub(super) fn extend_row_ids(&mut self, row_id: RowId) {
-        self.free_rows
-            .extend((self.row_id_bound..=row_id).map(Reverse));
+        (self.row_id_bound..=row_id).for_each(|row_id| self.free_row(row_id));
         self.row_id_bound = self.row_id_bound.max(row_id + 1);
     }
 
@@ -370,7 +369,10 @@ impl DirectoryWriter {
         let (record, full_chunk) = self
             .undo_log
             .append_record(directory.undo_heads.load_word(row_id), old_cells);
-        directory.undo_heads.store_word(row_id, record);
+        // SAFETY: garbage outlives all current readers.
+        if let Some(words) = unsafe { directory.undo_heads.store_word(row_id, record) } {
+            self.retire_garbage(Garbage::Words(words));
+        }
         if let Some(chunk) = full_chunk {
             self.retire_garbage(Garbage::UndoChunk(chunk));
         }

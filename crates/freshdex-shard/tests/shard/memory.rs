@@ -8,11 +8,14 @@ use std::cell::Cell;
 
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind};
+use freshdex_core::schema::HashRange;
 use freshdex_shard::{MergeGoal, Snapshot};
 use rand::prelude::*;
 use serde_json::json;
 
-use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, Write, read_rows};
+use crate::harness::{
+    BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes, read_rows,
+};
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
@@ -104,6 +107,40 @@ fn memory_and_files_stay_bounded_under_churn_and_are_freed_with_shard() {
     );
     drop(shard);
     assert_eq!(ALLOCATED_BYTES.get(), initial_bytes);
+}
+
+#[test]
+fn child_of_a_split_allocates_little_for_the_keys_of_its_siblings() {
+    const KEY_COUNT: isize = 100_000;
+    let hash_range = HashRange {
+        start: 0,
+        end: u32::MAX / 1024,
+    };
+    for kind in [OperationKind::Index, OperationKind::Delete] {
+        let create_writes = |kind| {
+            let keys = (0..KEY_COUNT).map(|number| number.to_string());
+            Vec::from_iter(keys.map(|key| Write::new(kind, &key, json!({}))))
+        };
+        let mut table = TestShard::new();
+        for kind in [OperationKind::Index, kind] {
+            table.apply_writes(&create_writes(kind));
+            table.flush_memtables();
+        }
+        let mut own_writes = create_writes(OperationKind::Index);
+        own_writes.retain(|write| hash_range.contains_key(write.key.as_bytes()));
+        let encoded = encode_writes(&table.definition, &own_writes);
+        table.apply_writes(&own_writes);
+        table.manifest = table.manifest.create_child(hash_range);
+
+        let initial_bytes = ALLOCATED_BYTES.get();
+        let (_child, mut writer) = table.open_replica();
+        writer.apply_batch(table.get_timestamp(), &encoded).unwrap();
+        let allocated_bytes = ALLOCATED_BYTES.get() - initial_bytes;
+        assert!(
+            allocated_bytes < 6 * KEY_COUNT,
+            "{kind:?}: {allocated_bytes} bytes"
+        );
+    }
 }
 
 #[test]

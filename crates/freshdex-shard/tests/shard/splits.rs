@@ -59,6 +59,17 @@ fn list_scores(snapshot: &Snapshot, field: &str, term: &str) -> Vec<f32> {
     hits.iter().map(|hit| hit.score).collect()
 }
 
+fn load_child(parent: &TestShard, hash_range: HashRange) -> PreloadedShard {
+    let manifest = parent.manifest.create_child(hash_range);
+    let opener = ShardOpener::new(
+        parent.definition.clone(),
+        ShardOptions::for_tests(),
+        parent.store.clone(),
+        &manifest,
+    );
+    opener.unwrap().finish_load().unwrap()
+}
+
 /// Changes `parent` while the result follows some of its manifests.
 fn preload_child(
     random: &mut StdRng,
@@ -66,17 +77,7 @@ fn preload_child(
     parent_range: Option<HashRange>,
     hash_range: HashRange,
 ) -> PreloadedShard {
-    let load_child = |parent: &TestShard| {
-        let manifest = parent.manifest.create_child(hash_range);
-        let opener = ShardOpener::new(
-            parent.definition.clone(),
-            ShardOptions::for_tests(),
-            parent.store.clone(),
-            &manifest,
-        );
-        opener.unwrap().finish_load().unwrap()
-    };
-    let mut child = load_child(parent);
+    let mut child = load_child(parent, hash_range);
     for _ in 0..5 {
         for _ in 0..random.random_range(0..4) {
             // Row ids of expired deletes pass from one hash range to another.
@@ -94,7 +95,7 @@ fn preload_child(
         let lacks_records = json!(manifest)["dropped_record_version"].as_u64() > loaded_version;
         let result = child.advance_to_manifest(&manifest);
         assert_eq!(result.is_err(), lacks_records);
-        child = result.unwrap_or_else(|_| load_child(parent));
+        child = result.unwrap_or_else(|_| load_child(parent, hash_range));
     }
     child
 }
@@ -225,4 +226,51 @@ fn preloaded_child_advances_across_added_fields() {
         });
     assert!(opened_scores.iter().all(|scores| !scores.is_empty()));
     assert_eq!(preloaded_scores, opened_scores);
+}
+
+/// The base has the key's record. Only the record of a sibling's key with the same row id hides it.
+#[test]
+fn merges_of_a_child_do_not_restore_a_deleted_key() {
+    let [hash_range, _] = HASH_RANGES;
+    let keys = (0..2000).map(|number| number.to_string());
+    let (own_keys, foreign_keys): (Vec<_>, Vec<_>) =
+        keys.partition(|key| hash_range.contains_key(key.as_bytes()));
+    let create_write = |key: &String| Write::new(OperationKind::Index, key, json!({}));
+    let merge_runs = |table: &mut TestShard| {
+        for _ in 0..24 {
+            table.apply_writes(&[create_write(&own_keys[0])]);
+            table.flush_memtables();
+            table.finish_merges(MergeGoal::RunsOnly);
+        }
+    };
+    // The last key has the highest row id.
+    for deleted_key in &own_keys[own_keys.len() - 2..] {
+        for is_preloaded in [false, true] {
+            let mut table = TestShard::without_packs();
+            table.apply_writes(&Vec::from_iter(own_keys.iter().map(create_write)));
+            table.flush_memtables();
+            table.finish_merges(MergeGoal::Base {
+                through: table.get_timestamp(),
+            });
+            table.apply_writes(&[Write::new(OperationKind::Delete, deleted_key, json!({}))]);
+            table.clock_millis += 2 * DELETE_RETENTION_MILLIS;
+            table.apply_writes(&[create_write(&own_keys[0])]);
+            table.flush_memtables();
+            let mut child = load_child(&table, hash_range);
+            table.apply_writes(&[create_write(&foreign_keys[0])]);
+            merge_runs(&mut table);
+            table.manifest = table.manifest.create_child(hash_range);
+            child = match is_preloaded {
+                true => child.advance_to_manifest(&table.manifest).unwrap(),
+                false => load_child(&table, hash_range),
+            };
+            (table.shard, table.writer) = child.start_shard();
+            merge_runs(&mut table);
+            let snapshot = table.open_replica().0.get_snapshot(Timestamp::MAX).unwrap();
+            assert!(
+                !read_rows(&snapshot).contains_key(deleted_key),
+                "key {deleted_key}, is_preloaded {is_preloaded}"
+            );
+        }
+    }
 }

@@ -11,6 +11,7 @@ use freshdex_core::service::Index;
 use freshdex_runtime::{Executor, Pool, Runtime, TaskHandle};
 use freshdex_shard::{FileReference, PreloadedShard, TableManifest};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::files::ShardFiles;
 use super::inherited::InheritedDownloads;
@@ -22,6 +23,17 @@ use crate::replica::ReplicaHost;
 use crate::replica::split::POLL_INTERVAL;
 
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A load has buffers for all row ids of the parent until it ends.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 8;
+
+struct LoadPermits(Semaphore);
+
+impl Default for LoadPermits {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_CONCURRENT_LOAD_COUNT))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Preload {
@@ -51,6 +63,11 @@ impl Preload {
                 }
             }
         }
+        // A takeover must not wait for loads of a lower priority.
+        let _permit = match pool {
+            Pool::Merge => Some(host.preloads.load_permits.0.acquire().await),
+            _ => None,
+        };
         load_shard(host, index, files, manifest.clone(), pool).await
     }
 
@@ -107,6 +124,7 @@ impl Drop for SharedState {
 #[derive(Default)]
 pub(crate) struct Preloads {
     states: Mutex<BTreeMap<ShardKey, Weak<SharedState>>>,
+    load_permits: LoadPermits,
     pub(super) downloads: InheritedDownloads,
 }
 
