@@ -42,6 +42,8 @@ pub struct NodeConfig {
     pub shard_options: ShardOptions,
     /// Lets a test of rolling upgrades stand in for the next release. That version has the formats of this one.
     pub supports_next_version: bool,
+    /// A test lowers it to keep an upgrade incomplete.
+    pub max_cluster_version: u32,
     /// Lets a test's coordinator stand in for one of an earlier release, whose publications start after they are sent.
     pub publication_start_delay: Duration,
 }
@@ -64,6 +66,7 @@ impl Default for NodeConfig {
             standby_replacement_delay: Duration::from_secs(60),
             shard_options: ShardOptions::default(),
             supports_next_version: false,
+            max_cluster_version: *SUPPORTED_CLUSTER_VERSIONS.end(),
             publication_start_delay: Duration::ZERO,
         }
     }
@@ -72,8 +75,8 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// Returns the cluster versions at which the node can be a member.
     pub fn get_supported_versions(&self) -> RangeInclusive<u32> {
-        let (oldest, newest) = SUPPORTED_CLUSTER_VERSIONS.into_inner();
-        oldest..=newest + u32::from(self.supports_next_version)
+        let oldest = *SUPPORTED_CLUSTER_VERSIONS.start();
+        oldest..=self.max_cluster_version + u32::from(self.supports_next_version)
     }
 
     /// By default a busy index of up to 8 shards sends at most 800 WAL PUTs a second.

@@ -25,7 +25,6 @@ use super::format::{
 };
 use super::state::INDEX_IDS_PER_INCARNATION;
 use super::{ClusterState, INDEXES_DIRECTORY};
-use crate::config::SUPPORTED_CLUSTER_VERSIONS;
 
 pub(crate) const LEASE_PATH: &str = "cluster/state";
 const STATES_DIRECTORY: &str = "states";
@@ -69,10 +68,10 @@ pub(crate) fn get_cluster_directory(incarnation: u32, name: &str) -> String {
 }
 
 impl StateReference {
-    pub(crate) fn for_new_cluster(runtime: &Runtime) -> Self {
+    pub(crate) fn for_new_cluster(runtime: &Runtime, cluster_version: u32) -> Self {
         Self {
             incarnation: (runtime.generate_random() as u32).max(1),
-            cluster_version: *SUPPORTED_CLUSTER_VERSIONS.end(),
+            cluster_version,
             revision: 0,
             state_id: None,
             catalog_id: None,

@@ -34,6 +34,25 @@ pub(crate) struct Batch {
     pub payload: Payload,
 }
 
+impl Batch {
+    /// Returns a batch whose id no gateway uses. `clock_timestamp` is a new reading of the clock of `node_id`.
+    pub(crate) fn without_client(
+        node_id: NodeId,
+        clock_timestamp: Timestamp,
+        participant: Participant,
+        payload: Payload,
+    ) -> Self {
+        Self {
+            id: BatchId {
+                gateway: node_id,
+                sequence: clock_timestamp.0 | 1 << 63,
+            },
+            participants: [participant].into(),
+            payload,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload {
     Operations(Bytes),

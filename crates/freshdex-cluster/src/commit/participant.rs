@@ -288,18 +288,11 @@ impl ShardParticipant {
     /// Logs a batch of this shard alone. It has no gateway, so it takes an id that no gateway uses.
     pub(crate) fn log_own_batch(&mut self, context: &mut Context, payload: Payload) -> bool {
         let not_before = context.read_clock_timestamp();
-        let batch = Batch {
-            id: BatchId {
-                gateway: context.node_id,
-                sequence: not_before.0 | 1 << 63,
-            },
-            participants: [Participant {
-                shard_id: self.key.shard_id,
-                epoch: self.epoch,
-            }]
-            .into(),
-            payload,
+        let participant = Participant {
+            shard_id: self.key.shard_id,
+            epoch: self.epoch,
         };
+        let batch = Batch::without_client(context.node_id, not_before, participant, payload);
         self.log_prepare(context, not_before, batch)
     }
 

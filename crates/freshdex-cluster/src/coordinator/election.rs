@@ -434,7 +434,12 @@ impl Candidate {
             departures: previous_record
                 .map_or(Some(BTreeMap::new()), |record| record.departures.clone()),
             state: previous_record.map_or_else(
-                || StateReference::for_new_cluster(&context.runtime),
+                || {
+                    StateReference::for_new_cluster(
+                        &context.runtime,
+                        context.config.max_cluster_version,
+                    )
+                },
                 |record| record.state,
             ),
         };

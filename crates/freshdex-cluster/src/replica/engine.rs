@@ -20,7 +20,7 @@ use super::utilization::ApplyUtilization;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::{NodeId, Watermark};
 use crate::commit::history::History;
-use crate::commit::{BatchId, CommittedBatch, Payload};
+use crate::commit::{Batch, BatchId, CommittedBatch, Participant, ParticipantMessage, Payload};
 use crate::rpc::{Alternative, Context};
 
 /// A job reports its progress after these many operations. Its first batches have waited longest, for the slow PUT
@@ -50,9 +50,11 @@ pub(super) struct Engine {
     pub statistics: ShardStatistics,
     /// Of the batches that `history` keeps until a flush. Writes that change little make them larger than the memtables.
     unflushed_log_bytes: u64,
+    /// The owner may run an earlier release, which flushes neither by the size of its log nor on a request.
+    has_old_owner: bool,
     unflushed_share: UnflushedShare,
     /// A standby's last one, with its send time.
-    flush_request: Option<(Time, TaskHandle)>,
+    flush_request: Option<(Time, Option<TaskHandle>)>,
     /// Of the last received freeze.
     freeze_timestamp: Timestamp,
     /// Everything up to it is applied.
@@ -96,6 +98,7 @@ impl Engine {
             statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
             storage,
             unflushed_log_bytes: 0,
+            has_old_owner: false,
             flush_request: None,
             unflushed_share: UnflushedShare::new(
                 events.host.unflushed_totals.clone(),
@@ -235,13 +238,9 @@ impl Engine {
             .state
             .find_owner(self.events.key)
             .filter(|owner| *owner != context.node_id);
-        // An owner of an earlier release flushes neither by the size of its log nor on request.
-        let can_cause_flush =
-            remote_owner.is_none() || context.state.get_cluster_version() >= ClusterVersion::V3;
-        self.unflushed_log_bytes = match can_cause_flush {
-            true => self.count_log_bytes_after(flushed_timestamp),
-            false => 0,
-        };
+        self.has_old_owner =
+            remote_owner.is_some() && context.state.get_cluster_version() < ClusterVersion::V3;
+        self.unflushed_log_bytes = self.count_log_bytes_after(flushed_timestamp);
         let batches = self.history.truncate_stream(
             flushed_timestamp,
             stream_needed_after,
@@ -262,7 +261,7 @@ impl Engine {
         self.unflushed_share
             .set_size(match self.unflushed_log_bytes {
                 0 => 0,
-                _ => self.get_unflushed_bytes(),
+                log_bytes => log_bytes.max(self.statistics.tiers.memtable_bytes),
             });
         if let Some(owner) = remote_owner
             && self.exceeds_memory_share()
@@ -293,13 +292,17 @@ impl Engine {
         }
     }
 
-    fn request_flush(&mut self, context: &Context, owner: NodeId) {
+    fn request_flush(&mut self, context: &mut Context, owner: NodeId) {
         if self
             .flush_request
             .as_ref()
             .is_some_and(|(time, _)| context.get_elapsed(*time) < FLUSH_REQUEST_INTERVAL)
         {
             return;
+        }
+        if self.has_old_owner {
+            self.flush_request = Some((context.now, None));
+            return self.send_freeze(context);
         }
         let host = self.events.host.clone();
         let request = MaintenanceRequest {
@@ -308,7 +311,38 @@ impl Engine {
             through: self.history.get_last_timestamp(),
         };
         let call = async move { drop(host.call_node(owner, request, Alternative::None).await) };
-        self.flush_request = Some((context.now, context.runtime.spawn(Executor::Request, call)));
+        self.flush_request = Some((
+            context.now,
+            Some(context.runtime.spawn(Executor::Request, call)),
+        ));
+    }
+
+    /// Sends the prepare of a freeze, as a gateway does for `_flush`. An owner of any release logs it.
+    fn send_freeze(&self, context: &mut Context) {
+        let key = self.events.key;
+        let epoch = context
+            .state
+            .find_placement(key)
+            .map(|placement| placement.epoch);
+        let Some((epoch, definition_version)) =
+            epoch.zip(context.state.find_definition_version(key.index_id))
+        else {
+            return;
+        };
+        let not_before = context.read_clock_timestamp();
+        let participant = Participant {
+            shard_id: key.shard_id,
+            epoch,
+        };
+        let batch =
+            Batch::without_client(context.node_id, not_before, participant, Payload::Freeze);
+        let prepare = ParticipantMessage::Prepare {
+            key,
+            not_before,
+            definition_version,
+            batch,
+        };
+        context.send_to_owner(key, prepare);
     }
 
     /// Returns the step that the owner should log now. There is none during an apply job or under admission pressure.
@@ -345,9 +379,13 @@ impl Engine {
             && self.get_active_log_bytes() >= self.unflushed_log_bytes
     }
 
-    /// Returns the size of the memtables or of their batches, whichever is larger.
+    /// Returns the size of the memtables or of their batches, whichever is larger and makes the owner flush.
     fn get_unflushed_bytes(&self) -> u64 {
-        (self.statistics.tiers.memtable_bytes).max(self.unflushed_log_bytes)
+        let memtable_bytes = self.statistics.tiers.memtable_bytes;
+        match self.has_old_owner {
+            true => memtable_bytes,
+            false => memtable_bytes.max(self.unflushed_log_bytes),
+        }
     }
 
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
