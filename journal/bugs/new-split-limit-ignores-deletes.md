@@ -1,7 +1,16 @@
-# The limit of a split's factor ignores remembered deletes (open)
+# A split with many remembered deletes exhausted the node's memory
 
 **Found by** a tester as a lead, and confirmed by a developer. A shard with 300,000 remembered deletes split into 256, and its node grew from 0.3 to 4.7 GiB.
 
-**Cause.** Each child has columns for all row ids of its parent, and the coordinator knows only the count of live rows. A fix needs a new field in the reports. **None has been tried.**
+**Cause.** Each child allocated about 50 bytes per row id of its parent: for the key table, the state column, the undo pointers, the free list and the buffers of its load. The limit of the factor counts only live rows.
 
-**Test.** `test_limit_of_a_split_counts_remembered_deletes`.
+**Fix.** A child's key table grows on demand, the free list is a bitmap, the undo pointers start sparse, and a node preloads 8 children at a time.
+A sibling's row id gets a state only if its record hides an older one of an own key, which merges must not uncover.
+The same split now peaks at 444 MiB instead of 4,172, and after writes to all children at 661 instead of 5,316 (debug build).
+
+**Rejected.** Counting row ids in the limit. Children keep their parent's ids until they are idle, so a split in steps would have reached the same size.
+
+**Tests.** `child_of_a_split_allocates_little_for_the_keys_of_its_siblings` failed before. It replaces an expected failure that asked for a refusal.
+`merges_of_a_child_do_not_restore_a_deleted_key` fails without the exception for hidden records.
+
+**Cost.** A load with inherited files also decodes the replaced row records. A child still takes a few bytes per row id of its parent. The effect on write speed was not measured. No format changes.

@@ -44,14 +44,3 @@ class UnusualInputTest(unittest.TestCase):
         lines += [{"update": {"_id": "1"}}, {"script": "ctx._source.remove('offer')"}]
         self.require_success("POST", "/_bulk", [*lines, {"index": {}}, {"offer.price": 5}])
         check_promise(bool(self.require_success("GET", "/_doc/1")["_source"]), True)
-
-    @expect_failure
-    def test_limit_of_a_split_counts_remembered_deletes(self) -> None:
-        self.require_success("PUT", "", {"settings": {"number_of_shards": 1}})
-        action = b'{"delete":{"_id":"%d","version":5,"version_type":"external"}}\n'
-        for first_key in (0, 65_000):
-            self.require_success("POST", "/_bulk", b"".join(action % (first_key + key) for key in range(65_000)))
-        self.require_success("POST", "/_flush")
-        response = self.connection.send_request(Request("PUT", "/shop/_settings", {"number_of_shards": 256}))
-        self.assertIn(response.status, (200, 400), response.body)
-        check_promise(response.status, 400)

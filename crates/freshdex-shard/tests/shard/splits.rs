@@ -259,18 +259,27 @@ fn merges_of_a_child_do_not_restore_a_deleted_key() {
             let mut child = load_child(&table, hash_range);
             table.apply_writes(&[create_write(&foreign_keys[0])]);
             merge_runs(&mut table);
+            let row_id_bound = table.get_snapshot().get_row_id_bound();
+            assert_eq!(row_id_bound as usize, own_keys.len());
             table.manifest = table.manifest.create_child(hash_range);
             child = match is_preloaded {
                 true => child.advance_to_manifest(&table.manifest).unwrap(),
                 false => load_child(&table, hash_range),
             };
             (table.shard, table.writer) = child.start_shard();
-            merge_runs(&mut table);
-            let snapshot = table.open_replica().0.get_snapshot(Timestamp::MAX).unwrap();
-            assert!(
-                !read_rows(&snapshot).contains_key(deleted_key),
-                "key {deleted_key}, is_preloaded {is_preloaded}"
-            );
+            let plan_job = |number| {
+                table
+                    .shard
+                    .plan_inherited_rewrite(&format!("rewrite-{number}"))
+            };
+            for (_, job) in Vec::from_iter((0..).map_while(plan_job)).into_iter().rev() {
+                table.commit_edit(job.run().unwrap());
+                let snapshot = table.open_replica().0.get_snapshot(Timestamp::MAX).unwrap();
+                assert!(
+                    !read_rows(&snapshot).contains_key(deleted_key),
+                    "key {deleted_key}, is_preloaded {is_preloaded}"
+                );
+            }
         }
     }
 }
