@@ -26,12 +26,17 @@ const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A load has buffers for all row ids of the parent until it ends.
 const MAX_CONCURRENT_LOAD_COUNT: usize = 8;
+/// A small table takes fewer permits, one per [`BYTES_PER_PERMIT`] of its files.
+const MAX_PERMITS_PER_LOAD: u64 = 8;
+const BYTES_PER_PERMIT: u64 = 128 << 10;
 
 struct LoadPermits(Semaphore);
 
 impl Default for LoadPermits {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_CONCURRENT_LOAD_COUNT))
+        Self(Semaphore::new(
+            MAX_CONCURRENT_LOAD_COUNT * MAX_PERMITS_PER_LOAD as usize,
+        ))
     }
 }
 
@@ -63,9 +68,17 @@ impl Preload {
                 }
             }
         }
+        let size_bytes: u64 = manifest.list_files().map(|file| file.size_bytes).sum();
+        let permit_count = (size_bytes / BYTES_PER_PERMIT).min(MAX_PERMITS_PER_LOAD) as u32;
         // A takeover must not wait for loads of a lower priority.
         let _permit = match pool {
-            Pool::Merge => Some(host.preloads.load_permits.0.acquire().await),
+            Pool::Merge => Some(
+                host.preloads
+                    .load_permits
+                    .0
+                    .acquire_many(permit_count)
+                    .await,
+            ),
             _ => None,
         };
         load_shard(host, index, files, manifest.clone(), pool).await
