@@ -15,6 +15,8 @@ const MAX_UNRESERVED_RESPONSE_BYTES: usize = 16 << 10;
 /// The first source limit of a read is this many bytes per row, and at least [`MIN_SOURCE_LIMIT_BYTES`].
 const EXPECTED_ROW_BYTES: u64 = 2 << 10;
 const MIN_SOURCE_LIMIT_BYTES: u64 = 256 << 10;
+/// A read may have far fewer rows than it allows, so estimates take only this part of the budget and cause no refusal.
+const ESTIMATE_BUDGET_DIVISOR: u64 = 4;
 const SOURCE_LIMIT_GROWTH_FACTOR: u64 = 4;
 
 /// `description` says what the budget is for, in the plural.
@@ -99,17 +101,21 @@ pub struct SourceQuota<'a> {
 }
 
 impl<'a> SourceQuota<'a> {
-    pub fn new(budget: &'a Arc<CreditPool>, row_count: usize) -> Result<Self> {
+    pub fn new(budget: &'a Arc<CreditPool>, row_count: usize) -> Self {
         let mut quota = Self {
             budget,
             limit_bytes: MIN_SOURCE_LIMIT_BYTES,
             reservation: MemoryQuota::new(budget),
         };
         let expected_bytes = row_count as u64 * EXPECTED_ROW_BYTES;
-        if expected_bytes > quota.limit_bytes {
-            quota.reserve_limit(expected_bytes)?;
+        let estimate_limit_bytes = budget.get_limits().shared_bytes / ESTIMATE_BUDGET_DIVISOR;
+        if expected_bytes > quota.limit_bytes
+            && budget.get_used_bytes() + 2 * expected_bytes <= estimate_limit_bytes
+            && quota.reserve_limit(expected_bytes).is_err()
+        {
+            quota.limit_bytes = MIN_SOURCE_LIMIT_BYTES;
         }
-        Ok(quota)
+        quota
     }
 
     pub fn get_limit_bytes(&self) -> u64 {

@@ -166,7 +166,7 @@ impl ScrollContext {
         request: PageRequest,
         start_time: Instant,
     ) -> Result<Response, ApiError> {
-        let mut quota = SourceQuota::new(&api.response_budget, self.hit_limit as usize)?;
+        let mut quota = SourceQuota::new(&api.response_budget, self.hit_limit as usize);
         let hits = loop {
             match self
                 .scroll

@@ -41,7 +41,7 @@ pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiErro
     let index = request.find_cached_index().await?;
     let fields = field_options.select_fields(&index.definition, &mut filter)?;
     let key = request.route.key.as_deref().unwrap_or_default();
-    let mut quota = SourceQuota::new(&request.api.response_budget, 1)?;
+    let mut quota = SourceQuota::new(&request.api.response_budget, 1);
     let document = fetch_documents(request.api, &index, &[key], &filter, &mut quota, &mut 0)
         .await?
         .pop()
@@ -128,7 +128,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
         true => SourceFilter::default(),
         false => entries[0].filter.as_ref().unwrap_or(&url_filter).clone(),
     };
-    let mut quota = SourceQuota::new(&api.response_budget, entries.len())?;
+    let mut quota = SourceQuota::new(&api.response_budget, entries.len());
     let mut lookup = IndexLookup::default();
     let results = loop {
         match fetch_entries(api, lookup, &mut entries, &shared_filter, &mut quota).await {

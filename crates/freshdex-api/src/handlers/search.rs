@@ -191,7 +191,7 @@ pub async fn run_search(
     }
     *class = search.class;
     let mut request = search.request;
-    let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize)?;
+    let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize);
     let deadline = (search.timeout).and_then(|timeout| Instant::now().checked_add(timeout));
     let response = loop {
         if let Some(statistics) = &overrides.statistics {

@@ -69,9 +69,7 @@ async fn read_sources(
     if keys.is_empty() {
         return Ok(Some((Vec::new(), credit)));
     }
-    let Ok(mut quota) = SourceQuota::new(&api.response_budget, keys.len()) else {
-        return Ok(None);
-    };
+    let mut quota = SourceQuota::new(&api.response_budget, keys.len());
     let documents = loop {
         let filter = SourceFilter {
             includes: includes.to_vec(),

@@ -3,6 +3,7 @@
 use freshdex_api::ApiArgs;
 use freshdex_core::search::{Document, Hit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::TestServer;
 
@@ -40,9 +41,7 @@ async fn search_above_source_limit_is_refused() {
         .assert_error(400, "exceed the limit of 50331648 bytes");
 }
 
-#[tokio::test]
-async fn unread_response_holds_budget_until_its_connection_closes() {
-    let server = start_server(40).await;
+async fn open_unread_response(server: &TestServer) -> TcpStream {
     let mut socket = server.open_socket().await;
     socket
         .write_all(b"GET /shop/_search HTTP/1.1\r\nHost: localhost\r\n\r\n")
@@ -51,6 +50,13 @@ async fn unread_response_holds_budget_until_its_connection_closes() {
     let mut status_line = [0; 12];
     socket.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
+    socket
+}
+
+#[tokio::test]
+async fn unread_response_holds_budget_until_its_connection_closes() {
+    let server = start_server(40).await;
+    let socket = open_unread_response(&server).await;
 
     server
         .send_request("GET /shop/_search", "")
@@ -76,4 +82,20 @@ async fn unread_response_holds_budget_until_its_connection_closes() {
         server.send_request("GET /shop/_search", "").await.status,
         200
     );
+}
+
+#[tokio::test]
+async fn search_with_a_large_size_and_few_hits_needs_no_budget() {
+    let server = start_server(40).await;
+    let _socket = open_unread_response(&server).await;
+    server.lock_state().search_response.hits[0]
+        .document
+        .source_json = format!("\"{}\"", "x".repeat(15 << 20)).into();
+    let _sockets = [
+        open_unread_response(&server).await,
+        open_unread_response(&server).await,
+    ];
+    server.lock_state().search_response.hits.clear();
+    let response = server.send_request("GET /shop/_search?size=10000", "");
+    response.await.expect_json(200);
 }
