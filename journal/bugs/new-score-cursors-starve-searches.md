@@ -16,11 +16,24 @@ from 9.0 to 1.4 s, against 28 ms for `dd3df4c`.
 - A file logs its removals, and caches the live count of each list of at least 256 postings with the log's length. A search probes the list for
   the removals since then, or counts it again if that is cheaper. The cache has no lock, and serves older snapshots too.
 
-Pinned snapshots still sample: their files never change, and they can be arbitrarily far behind the cached counts.
+Pinned snapshots sampled at first, and the apps tester found that a `_delete_by_query` with `max_docs` then chose other rows than the same search. Those
+pinned at cluster version 3 are now exact too (`pinned_snapshot_has_the_scores_of_a_plain_search`). One that is far behind the cached counts reads the postings of its words.
 
 **Tests.** `repeated_exact_count_reads_only_the_new_removals`, `first_search_of_a_file_has_the_exact_token_count_within_its_time_slice`,
 `exact_statistics_equal_those_of_the_live_texts_in_any_order_of_snapshots` and `snapshot_before_the_initial_marks_does_not_share_cached_counts`.
 
 **Cost.** Opening a file with a text of over 40 tokens reads all its postings, also at a restart and in each child of a split. It keeps 4 bytes per
-live entry. Each later removal takes 20 bytes until a merge, and the cache at most 1/128 of the file. No format changes. In a shard with dead text, a
-scroll's scores can differ slightly from those of a plain search.
+live entry. Each later removal takes 20 bytes until a merge, and the cache at most 1/128 of the file. No format changes.
+
+**Measurement.** Three runs of 30 s per release build on an otherwise idle 32-core machine, with two loads at once on separate nodes. One is the reference
+workload (one node, 250,000 writes/s). The other has 2 cores, 400,000 texts of 60-200 tokens, 8,000 replacements/s and 3,000 sorted and 3,000 other searches.
+
+| Build | Reference: CPU µs per keyword search | Busy cores | Refusals | Sorted searches: median | Timeouts |
+|---|---|---|---|---|---|
+| `dd3df4c` | 136-144 | 5.7-6.1 | none | 9-11 ms | none, at a p99 of 3-6 s |
+| `a171bc1`, before the fix | 143-191 | 5.9-7.1 | none | 5.9-7.7 s | 268-629 |
+| `739d5a7`, which asked the row directory about recent removals | 262-305 | 7.0-7.5 | in 2 runs | 58-88 ms | 50-90 |
+| `fdabae7` | 200-251 | 6.4-7.1 | none | 54-61 ms | 0, 74, 85 |
+
+The later medians include a single node's GET per view. The second load saturates its node for seconds on every build, and the
+searches without a sort time out as often as the sorted ones.

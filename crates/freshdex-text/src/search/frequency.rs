@@ -1,7 +1,7 @@
 //! The number of live entries in a term's lists. `docs/guarantees.md` states the error bounds.
 //!
-//! Exact counts rely on the segments' caches, which follow the newest snapshots. Pinned snapshots therefore sample, as do
-//! all searches below cluster version 3. Nearly all terms have the same fraction of dead entries as
+//! Exact counts rely on the segments' caches. Searches sample
+//! below cluster version 3. Nearly all terms have the same fraction of dead entries as
 //! the whole field, and a small sample tests that. A term that fails the test is sampled until enough live entries are
 //! seen, or counted. Samples are stratified and depend only on the lists, so a snapshot always gives the same scores.
 

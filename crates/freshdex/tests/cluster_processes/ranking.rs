@@ -468,3 +468,22 @@ async fn point_in_time_keeps_the_scores_of_a_decay_from_now() -> Result<()> {
     assert_eq!(scores[0], scores[1]);
     Ok(())
 }
+
+#[tokio::test]
+async fn pinned_snapshot_has_the_scores_of_a_plain_search() -> Result<()> {
+    let shop = Shop::create_with_paused_merges(1).await?;
+    let create_row = |key: usize| json!({"title": "shoes ".repeat(41 + key % 150)});
+    shop.write_rows(0..2000, create_row).await?;
+    shop.client.post_json("/shop/_flush", "").await?;
+    shop.write_rows(0..50, create_row).await?;
+    let body = json!({"query": {"match": {"title": "shoes"}}, "sort": ["_score", "_id"], "_source": false});
+    let scroll = shop
+        .client
+        .post_json("/shop/_search?scroll=1m", &body)
+        .await?;
+    assert_eq!(
+        scroll["hits"]["hits"],
+        shop.search_rows(&body).await?["hits"]["hits"]
+    );
+    Ok(())
+}
