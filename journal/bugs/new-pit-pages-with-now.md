@@ -4,8 +4,10 @@
 
 **Cause.** Each search resolved `now` anew, so every score fell below its cursor.
 
-**Fix.** In a point in time, the origin of a decay function resolves `now` to the creation time. Filters keep the time of the search.
+**First attempt.** Only the origin of a decay function took the creation time. The scores tester then repeated rows with a boost by `range`, and changed the rows of a `knn` clause whose filter had `now`.
 
-**Test.** `point_in_time_keeps_the_scores_of_a_decay_from_now`.
+**Fix.** In a point in time, every `now` is the creation time, as in a scroll.
+
+**Tests.** `point_in_time_keeps_the_scores_of_a_decay_from_now` and `point_in_time_keeps_the_boost_of_a_range_from_now`.
 
 **Cost.** None, apart from a difference from OpenSearch.

@@ -19,33 +19,16 @@ pub(super) struct DateParser<'a> {
 
 /// The value of `now`, which is the same throughout a request.
 #[derive(Default)]
-pub(super) struct RequestClock {
-    millis: std::cell::OnceCell<i64>,
-    /// The creation time of the request's point in time.
-    pinned_millis: Option<i64>,
-}
+pub(super) struct RequestClock(std::cell::OnceCell<i64>);
 
 impl RequestClock {
+    /// `pinned_millis` is the creation time of the request's point in time, whose pages must agree.
     pub fn new(pinned_millis: Option<i64>) -> Self {
-        Self {
-            pinned_millis,
-            ..Self::default()
-        }
-    }
-
-    /// Returns the clock for the origin of a decay function, which a point in time stops so that its scores stay the same.
-    pub fn create_origin_clock(&self) -> Self {
-        let millis = self.pinned_millis.unwrap_or_else(|| self.get_millis());
-        Self {
-            millis: millis.into(),
-            pinned_millis: None,
-        }
+        Self(pinned_millis.map(Into::into).unwrap_or_default())
     }
 
     fn get_millis(&self) -> i64 {
-        *self
-            .millis
-            .get_or_init(|| Timestamp::now().as_millisecond())
+        *self.0.get_or_init(|| Timestamp::now().as_millisecond())
     }
 }
 

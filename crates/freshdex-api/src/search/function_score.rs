@@ -194,8 +194,7 @@ impl<'a> QueryParser<'a> {
         let origin = if is_date {
             let now = JsonValue::String("now".into());
             let origin = options.take_optional("origin").unwrap_or(&now);
-            OperandParser::new(field, &self.clock.create_origin_clock())
-                .parse_date(origin, Rounding::Down)? as f64
+            OperandParser::new(field, self.clock).parse_date(origin, Rounding::Down)? as f64
         } else {
             options.take_required("origin")?.expect_float("origin")?
         };

@@ -487,3 +487,23 @@ async fn pinned_snapshot_has_the_scores_of_a_plain_search() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn point_in_time_keeps_the_boost_of_a_range_from_now() -> Result<()> {
+    let shop = Shop::create_index().await?;
+    let time = std::time::SystemTime::now();
+    let published = time.duration_since(std::time::UNIX_EPOCH)?.as_millis() as u64;
+    let source = json!({"published": humantime::format_rfc3339_millis(time).to_string()});
+    shop.write_rows(0..1, |_| source.clone()).await?;
+    let path = "/shop/_search/point_in_time?keep_alive=10m";
+    let point = shop.client.post_json(path, "").await?;
+    let age_seconds = (point["creation_time"].as_u64().unwrap() - published).div_ceil(1000);
+    let is_recent = json!({"range": {"published": {"gte": format!("now-{age_seconds}s")}}});
+    let query = json!({"bool": {"must": {"match_all": {}}, "should": is_recent}});
+    // The row leaves the range meanwhile.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let body = json!({"pit": {"id": point["pit_id"]}, "query": query});
+    let response = shop.client.post_json("/_search", body).await?;
+    assert_eq!(response["hits"]["max_score"], 2.0);
+    Ok(())
+}
