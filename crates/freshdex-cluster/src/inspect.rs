@@ -154,8 +154,14 @@ impl IndexInspector {
                     &objects,
                     &manifest.epoch_ends,
                 );
-                report_unreplayed_segments(&segments.await?.restored_paths)?;
-                return format_log(&content);
+                let segments = segments.await?;
+                report_unreplayed_segments(&segments.restored_paths)?;
+                let describe_segment = |path| {
+                    format!("segment {path} has overwritten a new seal, and is not replayed")
+                };
+                let mut lines = format_log(&content)?;
+                lines.extend(segments.aborted_paths.iter().map(describe_segment));
+                return Ok(lines);
             }
             end_epoch += 1;
         }

@@ -154,11 +154,11 @@ pub async fn list_unreplayed_segments(
         } else if first.sequence > end {
             continue;
         } else if let Some(&seal) = other_seal
-            && is_written_after_seal(store, directory, first, seal).await
+            && !is_written_after_seal(store, directory, first, seal).await
         {
-            &mut segments.restored_paths
-        } else {
             &mut segments.aborted_paths
+        } else {
+            &mut segments.restored_paths
         };
         paths.extend(positions.iter().map(|position| position.to_path(directory)));
     }

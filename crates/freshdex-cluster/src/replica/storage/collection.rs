@@ -166,7 +166,7 @@ async fn collect_garbage(
         if logged_paths.lock().insert(path.clone()) {
             tracing::warn!(
                 path,
-                "WAL segment is kept and not replayed: a PUT has raced with the seal of its epoch and overwritten it"
+                "WAL segment has overwritten a new seal, and is kept and not replayed; if you have put it back, send its writes again"
             );
         }
     }

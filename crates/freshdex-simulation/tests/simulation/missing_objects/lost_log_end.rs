@@ -588,3 +588,33 @@ fn wait_for_the_log_of_a_running_owner_outlasts_a_late_reply_and_a_partial_repai
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+/// These segments were in flight together, so none shows that another one was durable.
+#[test]
+fn concurrent_segments_that_are_put_back_over_all_seals_are_reported() {
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 1,
+        standby_count: 0,
+    };
+    run_without_flushes(4, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        cluster.store.add_rule(SECOND, |request| {
+            (request.object_kind == ObjectKind::Segment).then_some(StoreFault::DelayReply(SECOND))
+        });
+        fixture.send_writes(&fixture.owner, SECOND / 10).await;
+        sleep(SECOND / 5).await;
+        fixture.stop_nodes().await;
+        let late_segments = fixture.remove_new_segments(&remaining_objects);
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        sleep(10 * SECOND).await;
+        fixture.put_objects(late_segments.clone());
+        sleep(40 * SECOND).await;
+        fixture.check_red_reason("was put back after").await?;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
+}
