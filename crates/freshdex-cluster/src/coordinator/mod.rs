@@ -389,6 +389,9 @@ impl Coordinator {
                 .list_replicas()
                 .filter(|replica| shard.states.get(replica) == Some(&ReplicaState::Failed))
                 .collect(),
+            blocked_replicas: (shard.failures.keys().copied())
+                .filter(|replica| shard.states.get(replica) != Some(&ReplicaState::Open))
+                .collect(),
             ..ShardCondition::default()
         }
     }

@@ -508,6 +508,11 @@ impl Replica {
         match &self.role {
             Role::Owner(owner) => owner.participant.get_oldest_upload_time(),
             Role::TakingOver { start_time, .. } => Some(*start_time),
+            // A download that makes progress needs no probes, however long it takes.
+            Role::Opening { .. } => {
+                let reads = self.events.host.transfer_store.get_pending_reads();
+                reads.find_oldest_request().map(|read| read.due_time)
+            }
             _ => None,
         }
     }

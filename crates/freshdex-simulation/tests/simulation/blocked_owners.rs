@@ -288,3 +288,32 @@ fn owner_that_alone_cannot_write_its_manifest_is_replaced() {
         });
     }));
 }
+
+/// The first one or two nodes that begin to open the shard lose the store, by seed wholly, for reads or for PUTs.
+#[test]
+fn drain_tries_another_node_if_its_targets_have_lost_the_store() {
+    run_directed(18, create_topology(5, 0), async |fixture| {
+        sleep(10 * SECOND).await;
+        let (owner, seed) = (fixture.owner.process.machine, fixture.seed as usize);
+        let mut targets = Vec::new();
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, move |request| {
+            if request.object_kind == ObjectKind::Manifest
+                && request.machine != owner
+                && targets.len() <= seed % 2
+                && !targets.contains(&request.machine)
+            {
+                targets.push(request.machine);
+            }
+            let is_put = request.method == Method::Put;
+            (targets.contains(&request.machine) && [true, !is_put, is_put][seed % 3])
+                .then_some(StoreFault::Fail)
+        });
+        fixture.stop_node(owner, 30 * SECOND).await?;
+        fixture.check_shard_is_writable().await?;
+        sleep(FAULT_DURATION).await;
+        let shard = fixture.fetch_shard_status().await?;
+        ensure!(shard.standbys.is_empty(), "{shard:?}");
+        Ok(())
+    });
+}

@@ -1,7 +1,10 @@
 //! Finds a successor for a blocked, unhealthy or draining owner that has none.
 
-use super::{IndexShape, Planner, ShardCondition};
+use super::{IndexShape, Planner, Severity, ShardCondition};
 use crate::catalog::{NodeId, Placement};
+
+/// Bounds the replicas that a fault of all nodes, such as a lost object, adds to a shard.
+const MAX_ALTERNATIVE_STANDBY_COUNT: usize = 2;
 
 impl Planner<'_> {
     fn choose_fallback_node(
@@ -14,6 +17,34 @@ impl Planner<'_> {
             .filter(|node_id| !condition.excluded_nodes.contains(node_id))
     }
 
+    fn is_evicted(&self, node_id: NodeId) -> bool {
+        self.draining.contains(&node_id) || self.get_severity(node_id).is_unhealthy()
+    }
+
+    /// Adds a standby if each one of an unhealthy or draining `owner` cannot open the shard or has lost the store.
+    pub(super) fn add_alternative_standby(
+        &self,
+        shape: &IndexShape,
+        condition: &ShardCondition,
+        placement: &mut Placement,
+        owner: NodeId,
+    ) {
+        let mut standbys =
+            (placement.standbys.iter()).filter(|standby| !self.draining.contains(standby));
+        let is_blocked = |standby: &NodeId| {
+            condition.blocked_replicas.contains(standby)
+                || self.get_severity(*standby) == Severity::WithoutStore
+        };
+        let max_standby_count = shape.replica_count + MAX_ALTERNATIVE_STANDBY_COUNT;
+        if self.is_evicted(owner)
+            && (1..max_standby_count).contains(&standbys.clone().count())
+            && standbys.all(is_blocked)
+            && let Some(node_id) = self.choose_fallback_node(shape, condition, placement)
+        {
+            placement.standbys.push(node_id);
+        }
+    }
+
     /// Starts to move a standby that has failed to replace an unhealthy or draining `owner`, if no other one can.
     pub(super) fn replace_ineligible_standby(
         &self,
@@ -22,14 +53,12 @@ impl Planner<'_> {
         placement: &mut Placement,
         owner: NodeId,
     ) {
-        let is_evicted =
-            |node_id| self.draining.contains(&node_id) || self.get_severity(node_id).is_unhealthy();
         let mut standbys = placement
             .standbys
             .iter()
             .copied()
-            .filter(|standby| !is_evicted(*standby));
-        if is_evicted(owner)
+            .filter(|standby| !self.is_evicted(*standby));
+        if self.is_evicted(owner)
             && let Some(standby) = standbys.clone().next()
             && standbys.all(|standby| condition.ineligible_successors.contains(&standby))
             && self

@@ -42,6 +42,8 @@ pub(super) struct ShardCondition {
     pub open_replicas: Vec<NodeId>,
     /// The replicas whose last attempt to open has failed.
     pub failed_replicas: Vec<NodeId>,
+    /// The replicas that are not open, and report a failure or a stalled read.
+    pub blocked_replicas: Vec<NodeId>,
     /// The standbys that may replace a draining owner although they do not serve.
     pub drain_successors: Vec<NodeId>,
     /// The owner cannot finish its takeover or its flushes.
@@ -468,6 +470,7 @@ impl Planner<'_> {
         {
             placement.leaving.get_or_insert(owner);
         }
+        self.add_alternative_standby(shape, condition, placement, owner);
         self.replace_ineligible_standby(shape, condition, placement, owner);
         let node_count = self.input.usable_nodes.len() + self.input.recent_loss_count;
         let fair_share =
