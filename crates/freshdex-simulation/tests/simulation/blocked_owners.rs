@@ -317,3 +317,40 @@ fn drain_tries_another_node_if_its_targets_have_lost_the_store() {
         Ok(())
     });
 }
+
+/// Delays each download of all nodes or of only the standby, which is found unhealthy only in the latter case.
+fn check_slow_downloads(delay: Duration, is_shared: bool) {
+    let config = NodeConfig {
+        freeze_bytes: 8 << 10,
+        ..create_node_config()
+    };
+    run_directed_with_config(8, create_topology(3, 1), &config, async |fixture| {
+        let standby: usize = fixture.fetch_shard_status().await?.standbys[0].parse()?;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, move |request| {
+            let is_download =
+                request.method != Method::Put && request.object_kind == ObjectKind::TableFile;
+            (is_download && (is_shared || request.machine == standby))
+                .then_some(StoreFault::DelayReply(delay))
+        });
+        let _clients = fixture.workload.start_clients(2, 100);
+        sleep(FAULT_DURATION + 15 * SECOND).await;
+        let diagnosis_count = fixture.sum_counters("stragglers").await;
+        ensure!(
+            (diagnosis_count == 0) == is_shared,
+            "{diagnosis_count} diagnoses"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn equally_slow_downloads_make_no_standby_unhealthy() {
+    check_slow_downloads(3 * SECOND, true);
+    check_slow_downloads(8 * SECOND, true);
+}
+
+#[test]
+fn standby_with_the_only_slow_downloads_is_unhealthy() {
+    check_slow_downloads(8 * SECOND, false);
+}
