@@ -15,4 +15,4 @@ outcome takes precedence over the errors of concurrent batches. A snapshot that 
 **Cost.** A drain lasts as long as the changes that read from the node. The mark needs cluster version 3. A script or a value that fails after
 earlier rows have changed is a 500, where OpenSearch answers 400.
 
-A fault after a change [is now a 504](new-fault-ends-change-with-500.md).
+A fault after an idempotent change [is now a 504](new-fault-ends-change-with-500.md).

@@ -9,7 +9,7 @@ mod progress;
 mod request;
 mod runner;
 
-pub use interruption::{Interruptions, RequestHash, check_repetition, report_failure};
+pub use interruption::report_failure;
 pub use membership::wait_for_membership;
 pub use progress::Progress;
 pub use request::ChangeByQuery;

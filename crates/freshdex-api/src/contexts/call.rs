@@ -16,7 +16,6 @@ use serde_json::{Value, json};
 use super::point_in_time::{list_points_in_time, search_point_in_time};
 use super::scroll::read_scroll_page;
 use super::{ContextId, FirstIdRequest, PageRequest};
-use crate::by_query::RequestHash;
 use crate::dispatch::Api;
 use crate::error::{ApiError, add_error_header};
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
@@ -53,10 +52,6 @@ pub enum Call {
     ReadNextPage(PageRequest, FirstIdRequest),
     /// Returns an id for [`FirstIdRequest`]. It needs cluster version 3.
     AllocateRequestId,
-    /// Has the reason for which a change by query was interrupted. It needs cluster version 3.
-    RecordInterruption(RequestHash, String),
-    /// Returns that reason, or `null`. It needs cluster version 3.
-    FindInterruption(RequestHash),
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -189,15 +184,6 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
         Call::AllocateRequestId => json!(NEXT_REQUEST_ID.fetch_add(1, Relaxed)),
         Call::CloseScrolls(id) => format_ids(contexts.scrolls.remove_contexts(id)),
         Call::ClosePointsInTime(id) => format_ids(contexts.points_in_time.remove_contexts(id)),
-        Call::RecordInterruption(hash, reason) => {
-            contexts
-                .interruptions
-                .record_interruption(hash, reason, Instant::now());
-            Value::Null
-        }
-        Call::FindInterruption(hash) => {
-            json!(contexts.interruptions.find_reason(hash, Instant::now()))
-        }
         Call::ListPointsInTime => list_points_in_time(api),
         Call::GetTask { id, timeout } => contexts.tasks.describe_task(id, timeout).await?,
         Call::ListTasks {

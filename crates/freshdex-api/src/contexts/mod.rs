@@ -21,5 +21,4 @@ pub struct Contexts {
     pub scrolls: Registry<tokio::sync::Mutex<ScrollContext>>,
     pub points_in_time: Registry<PointInTime>,
     pub tasks: TaskRegistry,
-    pub interruptions: crate::by_query::Interruptions,
 }

@@ -7,8 +7,7 @@ use serde_json::json;
 
 use super::Request;
 use crate::by_query::{
-    ChangeByQuery, RequestHash, check_repetition, convert_snapshot_error, report_failure,
-    run_change, wait_for_membership,
+    ChangeByQuery, convert_snapshot_error, report_failure, run_change, wait_for_membership,
 };
 use crate::contexts::{
     Call, ContextId, call_all_processes, call_process, create_missing_task_error,
@@ -64,17 +63,7 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
         move || ChangeByQuery::parse_request(index, &templates, is_delete, &body, parameters);
     let (change, search) = api.body_reader.run_sized_work(cost_bytes, parse).await?;
     let start_revision = wait_for_membership(&*api.service).await?;
-    let mut request_hash = None;
-    if waits_for_completion && !change.is_idempotent(&search.request.query) {
-        let hash = RequestHash::from_parts(&[
-            &[u8::from(is_delete)],
-            &change.index.get_original_id().to_le_bytes(),
-            request.parameters.format_query().as_bytes(),
-            &request.body,
-        ]);
-        check_repetition(api, hash).await?;
-        request_hash = Some(hash);
-    }
+    let is_retry_safe = !waits_for_completion || change.is_idempotent(&search.request.query);
     let open_scroll = async {
         let pinned = api.service.clone().pin_index(&change.index).await?;
         pinned.delay_drains().await?;
@@ -108,10 +97,11 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     api.background.spawn_job(async move |api| {
         let result = run_change(&api, change, scroll, &running_task, start_revision).await;
         let changed_count = running_task.progress.lock().count_changed_rows();
-        running_task.complete_task(match result {
-            Ok(()) => None,
-            Err(error) => Some(report_failure(&api, error, changed_count, request_hash).await),
-        });
+        running_task.complete_task(
+            result
+                .err()
+                .map(|error| report_failure(error, changed_count, is_retry_safe)),
+        );
         if waits_for_completion {
             api.contexts.tasks.remove_task(id);
         }

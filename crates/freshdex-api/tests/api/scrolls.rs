@@ -432,13 +432,11 @@ async fn scroll_whose_snapshot_is_lost_before_its_first_page_opens_another() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a fault ends a change by query with 500")]
-async fn known_issue_interrupted_change_by_query_gets_500_until_the_upgrade_is_complete() {
+/// Returns the status of a deletion whose node is removed from the cluster after the first batch.
+async fn interrupt_deletion(body: &str) -> u16 {
     let (server, _) = open_scroll().await;
-    server.lock_state().cluster_version = Some(ClusterVersion::V2);
     let request_line = "POST /shop/_delete_by_query?scroll_size=1&requests_per_second=0.001";
-    let change = server.send_request(request_line, r#"{"query":{"match_all":{}},"max_docs":2}"#);
+    let change = server.send_request(request_line, body);
     let remove_node = async {
         while server.lock_state().batches.is_empty() {
             sleep(Duration::from_millis(10)).await;
@@ -448,8 +446,34 @@ async fn known_issue_interrupted_change_by_query_gets_500_until_the_upgrade_is_c
     let (response, removal) = tokio::join!(change, timeout(HANG_TIMEOUT, remove_node));
     removal.unwrap();
     response.assert_error(response.status, "after 1 documents");
-    assert_eq!(
-        response.status, 504,
+    response.status
+}
+
+#[tokio::test]
+async fn interrupted_change_by_query_gets_504_only_if_its_repetition_is_harmless() {
+    for (query, expected_status) in [
+        (r#"{"match":{"title":"shoe"}}"#, 504),
+        (r#"{"match":{"title":{"query":"shoe","fuzziness":1}}}"#, 500),
+        (
+            r#"{"bool":{"filter":{"match_phrase_prefix":{"title":"red sh"}}}}"#,
+            500,
+        ),
+        (
+            r#"{"function_score":{"query":{"match":{"title":"shoe"}},"min_score":1}}"#,
+            500,
+        ),
+    ] {
+        let status = interrupt_deletion(&format!(r#"{{"query":{query}}}"#)).await;
+        assert_eq!(status, expected_status, "{query}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a fault ends a change by query with 500")]
+async fn known_issue_interrupted_change_by_query_gets_500_unless_it_is_idempotent() {
+    assert_ne!(
+        interrupt_deletion(r#"{"query":{"match_all":{}},"max_docs":2}"#).await,
+        500,
         "known issue: a fault ends a change by query with 500"
     );
 }

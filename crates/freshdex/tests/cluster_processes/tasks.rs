@@ -173,9 +173,9 @@ async fn stopping_node_answers_its_change_by_query_and_its_waits() -> Result<()>
     Ok(())
 }
 
-/// The official clients repeat a request after 504, on any node.
-async fn check_repetition_of_interrupted_update(stopped_node: usize, signal: Signal) -> Result<()> {
-    let (_directory, mut cluster) = start_with_rows(3, &["--drain-timeout=5s"]).await?;
+/// The official clients would repeat the script after 502, 503 and 504.
+async fn check_interrupted_update(stopped_node: usize, signal: Signal) -> Result<()> {
+    let (_directory, cluster) = start_with_rows(3, &["--drain-timeout=5s"]).await?;
     let clients = cluster.get_clients().to_vec();
     let count_prices_from = async |price: u64| {
         let body = json!({"query": {"range": {"price": {"gte": price}}}});
@@ -198,40 +198,19 @@ async fn check_repetition_of_interrupted_update(stopped_node: usize, signal: Sig
         cluster.signal_node(stopped_node, signal)
     };
     let ((status, body), ()) = tokio::try_join!(send_update(0), stop_node)?;
-    assert_eq!(status, 504, "{body}");
-    wait_until(TIMEOUT, async || {
-        cluster.reap_nodes_except(&[]);
-        ensure!(!cluster.has_node(stopped_node), "the node has not exited");
-        Ok(())
-    })
-    .await?;
-    cluster.start_node(stopped_node)?;
-    cluster.wait_until_green(TIMEOUT).await?;
-    for node in 0..3 {
-        let (status, body) = send_update(node).await?;
-        assert_eq!(status, 504, "{body}");
-        assert!(
-            body.to_string().contains("documents were changed"),
-            "{body}"
-        );
-    }
+    assert_eq!(status, 500, "{body}");
     assert_eq!(count_prices_from(2000).await?, 0);
-    let other_update = json!({"script": "ctx._source.price %= 1000"});
-    let response = clients[0]
-        .post_json("/items/_update_by_query", other_update)
-        .await?;
-    assert_eq!(response["total"], ROW_COUNT);
     Ok(())
 }
 
 #[tokio::test]
-async fn update_by_query_that_loses_its_snapshot_gets_504_and_is_not_repeated() -> Result<()> {
-    check_repetition_of_interrupted_update(1, Signal::KILL).await
+async fn update_by_query_that_loses_its_snapshot_gets_no_retried_status() -> Result<()> {
+    check_interrupted_update(1, Signal::KILL).await
 }
 
 #[tokio::test]
-async fn update_by_query_of_a_stopping_node_gets_504_and_is_not_repeated() -> Result<()> {
-    check_repetition_of_interrupted_update(0, Signal::TERM).await
+async fn update_by_query_of_a_stopping_node_gets_no_retried_status() -> Result<()> {
+    check_interrupted_update(0, Signal::TERM).await
 }
 
 #[tokio::test]
