@@ -22,6 +22,10 @@ shipper that installs its template at each start would have failed after the upg
 that `copy_to`, which every release applies alike. Where no copy is made (an unmapped target, a dynamic template below a `nested` field, an older index),
 a change by query that searches the target is a 400. So is one with `*` in `multi_match`.
 
+**Three further deletes.** The fields tester found that the guard took `{name}` in a target literally, and knew no multi-fields of an unmapped target. Such a target now covers each field that it can name,
+and the multi-fields that a value would add. Sending back the result of `GET _mapping` also left the trace of a user's own object, after which the templates were not read.
+They now decide for each object that has ever lacked that trace. Without its template, such a request still ends the guard, because it equals the documented remedy.
+
 **Tests.** `search_of_a_stored_only_field_names_the_unsupported_types`, `search_of_a_stored_only_field_fails_in_an_index_without_markers`,
 `search_ignores_an_object_that_the_user_has_disabled`, and `stored_only_fields.rs` of the process tests.
 

@@ -10,8 +10,8 @@ use super::stored_only::{
     MARKER_NAME, STORED_ONLY_TYPES, find_marker, is_disabled, list_properties,
 };
 use crate::json::JsonValue;
-use crate::mapping::check_path_length;
-use crate::schema::{FieldKind, ObjectMapping};
+use crate::mapping::{NewField, check_path_length};
+use crate::schema::{Dynamic, FieldKind, ObjectMapping};
 use crate::source_filter::matches_wildcard;
 use crate::{Error, IndexDefinition, Result, Schema};
 
@@ -32,6 +32,41 @@ pub struct StoredOnlyFields {
 /// Returns whether `object` is disabled, and not by a request to this release.
 fn is_undeclared(object: &ObjectMapping) -> bool {
     !object.is_enabled && object.dynamic.is_none()
+}
+
+/// Iterates over the objects that are or were undeclared. A client also declares one by sending back its whole mapping.
+fn list_undeclared_paths(schema: &Schema) -> impl Iterator<Item = &String> {
+    let previous_objects = (schema.changes.iter().flat_map(|change| &change.objects))
+        .filter_map(|(path, object)| Some((path, object.as_ref()?)));
+    (schema.objects.iter().chain(previous_objects))
+        .filter_map(|(path, object)| is_undeclared(object).then_some(path))
+}
+
+/// Returns the fields that any of [`SAMPLE_VALUES`] at one of `paths` would add to `schema`, which stays unchanged.
+fn predict_fields(schema: &mut Schema, paths: &BTreeSet<String>) -> Result<Vec<NewField>> {
+    let mut new_fields = Vec::new();
+    for (path, json) in (paths.iter()).flat_map(|path| SAMPLE_VALUES.map(|json| (path, json))) {
+        let document = JsonValue::Object(vec![(path.into(), JsonValue::parse_text(json)?)]);
+        // The error reverts the change.
+        let _: Result<(), _> =
+            schema.apply_change(|schema| Err(schema.add_fields_of(&document, &mut new_fields)));
+    }
+    Ok(new_fields)
+}
+
+/// Returns whether `pattern` has a wildcard, and the text before that can start a path that `target_pattern` matches.
+fn may_overlap(pattern: &str, target_pattern: &str) -> bool {
+    pattern.contains('*')
+        && (pattern.split('.').zip(target_pattern.split('.')))
+            .find_map(|(name, target)| match name.split_once('*') {
+                None => (!matches_wildcard(target, name)).then_some(false),
+                Some((prefix, _)) => Some(
+                    target.starts_with(prefix)
+                        || (target.split_once('*'))
+                            .is_some_and(|(start, _)| prefix.starts_with(start)),
+                ),
+            })
+            .unwrap_or(true)
 }
 
 /// Calls `visit` for each property below `mapping` that is stored-only or disabled. Paths start with `prefix`.
@@ -70,10 +105,8 @@ fn describe_types() -> String {
 impl StoredOnlyFields {
     pub fn from_definition(definition: &IndexDefinition) -> Result<Self> {
         let mut fields = Self::default();
-        let objects = &definition.schema.objects;
-        if !definition.mappings_json.contains(MARKER_NAME)
-            && !Self::may_lack_markers(&definition.schema)
-        {
+        let undeclared_paths = BTreeSet::from_iter(list_undeclared_paths(&definition.schema));
+        if !definition.mappings_json.contains(MARKER_NAME) && undeclared_paths.is_empty() {
             return Ok(fields);
         }
         let mappings = JsonValue::parse_text(&definition.mappings_json)?;
@@ -85,7 +118,7 @@ impl StoredOnlyFields {
             .is_some();
             if let Some(marker) = find_marker(mapping) {
                 fields.add_marker(path, marker);
-            } else if may_be_derived && objects.get(&path).is_some_and(is_undeclared) {
+            } else if may_be_derived && undeclared_paths.contains(&path) {
                 fields.unmarked_paths.insert(path);
             }
         });
@@ -106,17 +139,17 @@ impl StoredOnlyFields {
 
     /// Returns false if [`Self::add_template_fields`] adds nothing for an index with `schema`.
     pub fn may_lack_markers(schema: &Schema) -> bool {
-        schema.objects.values().any(is_undeclared)
+        list_undeclared_paths(schema).next().is_some()
     }
 
     /// Returns whether [`Self::add_template_fields`] can make [`Self::check_search`] refuse `patterns`.
     pub fn depends_on_templates(&self, patterns: &[impl AsRef<str>]) -> bool {
-        self.find_unmarked_path(patterns).is_some()
+        self.list_unmarked_paths(patterns).next().is_some()
     }
 
-    /// Finds an unmarked object that one of `patterns` may cover. The names of its descendants are unknown.
-    fn find_unmarked_path(&self, patterns: &[impl AsRef<str>]) -> Option<&String> {
-        self.unmarked_paths.iter().find(|path| {
+    /// Iterates over the unmarked objects that one of `patterns` may cover. The names of their descendants are unknown.
+    fn list_unmarked_paths(&self, patterns: &[impl AsRef<str>]) -> impl Iterator<Item = &String> {
+        self.unmarked_paths.iter().filter(|path| {
             (patterns.iter().map(AsRef::as_ref)).any(|pattern| match pattern.split_once('*') {
                 Some((prefix, _)) => path.starts_with(prefix) || is_below(prefix, path),
                 None => pattern == *path || is_below(pattern, path),
@@ -130,15 +163,7 @@ impl StoredOnlyFields {
         let Ok(mut definition) = templates.parse_index_definition(index_name, b"") else {
             return Ok(());
         };
-        let mut new_fields = Vec::new();
-        for (path, json) in
-            (self.unmarked_paths.iter()).flat_map(|path| SAMPLE_VALUES.map(|json| (path, json)))
-        {
-            let document = JsonValue::Object(vec![(path.into(), JsonValue::parse_text(json)?)]);
-            // The error reverts the change.
-            let _: Result<(), _> = (definition.schema)
-                .apply_change(|schema| Err(schema.add_fields_of(&document, &mut new_fields)));
-        }
+        let new_fields = predict_fields(&mut definition.schema, &self.unmarked_paths)?;
         let mut add_field = |path: String, mapping: &JsonValue<'_>| {
             if let Some(marker) = find_marker(mapping)
                 && self.unmarked_paths.remove(&path)
@@ -176,7 +201,9 @@ impl StoredOnlyFields {
         parse_search: impl FnOnce(&Schema) -> Result<()>,
     ) -> Result<()> {
         self.check_search(patterns)?;
-        if let Some(path) = self.find_unmarked_path(patterns) {
+        if let Some(path) = (self.list_unmarked_paths(patterns))
+            .find(|&path| schema.objects.get(path).is_some_and(is_undeclared))
+        {
             return Err(Error::invalid_request(format!(
                 "a change by query must not cover the disabled object [{path:.300}], because a template may have given it {}; \
                  name the searchable fields instead, or repeat its [enabled: false] in [PUT _mapping] to ignore its values",
@@ -192,7 +219,35 @@ impl StoredOnlyFields {
             Vec::from_iter(targets.iter().cloned()).join(", "),
             describe_types()
         ));
-        let restricted_schema = disable_fields(schema, &mut targets);
+        let mut restricted_schema = schema.clone();
+        for target in targets.clone() {
+            let target_pattern = target.replace("{name}", "*").replace("{dynamic_type}", "*");
+            if target_pattern == target {
+                continue;
+            }
+            if (patterns.iter()).any(|pattern| may_overlap(pattern.as_ref(), &target_pattern)) {
+                return Err(error);
+            }
+            let names = schema.fields.iter().map(|field| &field.name);
+            targets.extend(
+                names
+                    .filter(|name| matches_wildcard(&target_pattern, name))
+                    .cloned(),
+            );
+            // An unmapped field may be such a target too.
+            restricted_schema.objects.entry(String::new()).or_default();
+            (restricted_schema.objects.values_mut())
+                .for_each(|object| object.dynamic = Some(Dynamic::Strict));
+        }
+        for field in predict_fields(&mut schema.clone(), &targets)? {
+            let mapping = JsonValue::parse_text(&field.mapping_json)?;
+            if let Some(JsonValue::Object(multi_fields)) = mapping.find_member("fields") {
+                targets.extend(
+                    (multi_fields.iter()).map(|(name, _)| format!("{}.{name}", field.path)),
+                );
+            }
+        }
+        disable_fields(&mut restricted_schema, &mut targets);
         match find_covered_path(&targets, patterns) {
             None => parse_search(&restricted_schema).map_err(|_| error),
             Some(_) => Err(error),
@@ -221,9 +276,8 @@ impl StoredOnlyFields {
     }
 }
 
-/// Returns a copy of `schema` in which no search can name one of `paths`, and adds their multi-fields to those.
-fn disable_fields(schema: &Schema, paths: &mut BTreeSet<String>) -> Schema {
-    let mut schema = schema.clone();
+/// Changes `schema` so that no search can name one of `paths`, and adds their multi-fields to those.
+fn disable_fields(schema: &mut Schema, paths: &mut BTreeSet<String>) {
     for path in &*paths {
         // A path without a field gets no placeholder below a disabled object.
         for (length, _) in path.match_indices('.') {
@@ -240,7 +294,6 @@ fn disable_fields(schema: &Schema, paths: &mut BTreeSet<String>) -> Schema {
             paths.insert(field.name.clone());
         }
     }
-    schema
 }
 
 impl IndexDefinition {

@@ -105,6 +105,7 @@ async fn change_by_query_refuses_a_target_that_lacks_stored_only_values() -> Res
             json!({"exists": {"field": "related"}}),
             json!({"match": {"related.addresses": "192.0.2.1"}}),
             json!({"term": {"related.addresses.keyword": "192.0.2.1"}}),
+            json!({"multi_match": {"query": "192.0.2.1", "fields": "*.keyword"}}),
             json!({"match": {"all": "acme"}}),
             json!({"multi_match": {"query": "192.0.2.1"}}),
             json!({"multi_match": {"query": "acme", "fields": "all", "type": "cross_fields"}}),
@@ -155,7 +156,50 @@ async fn index_without_markers_keeps_rows_with_stored_only_values() -> Result<()
             "{query}"
         );
     }
+    // A client that adds a field may send back the whole mapping.
+    let mappings = &client.get_json("/logs/_mapping").await?["logs"]["mappings"];
+    (client.send_request(Method::PUT, "/logs/_mapping", mappings)).await?;
+    for query in &queries {
+        assert!(
+            is_query_refused(client, "_delete_by_query", query).await,
+            "{query}"
+        );
+    }
     assert_eq!(client.get_json("/logs/_count").await?["count"], 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn change_by_query_refuses_an_incomplete_target_with_a_placeholder() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties = json!({"offers": {"type": "nested"}, "seller_all": {"type": "text"}});
+    let rule = json!({"path_match": "offers.*", "mapping": {"copy_to": "{name}_all"}});
+    let mappings = json!({"properties": properties, "dynamic_templates": [{"offers": rule}]});
+    put_template(client, mappings).await?;
+    let source = json!({"offers": [{"seller": "acme", "city": "Oslo"}], "log": {"level": 1}});
+    client.post_json("/logs/_doc", source).await?;
+    for (query, is_refused) in [
+        (json!({"match": {"seller_all": "acme"}}), true),
+        (json!({"match": {"city_all": "Oslo"}}), true),
+        (
+            json!({"multi_match": {"query": "Oslo", "fields": "city_all"}}),
+            true,
+        ),
+        (
+            json!({"multi_match": {"query": "Oslo", "fields": "city*"}}),
+            true,
+        ),
+        (json!({"term": {"log.level": 1}}), false),
+        (json!({"exists": {"field": "log"}}), false),
+    ] {
+        assert_eq!(
+            is_query_refused(client, "_delete_by_query", &query).await,
+            is_refused,
+            "{query}"
+        );
+    }
     Ok(())
 }
 
