@@ -8,4 +8,7 @@
 
 **Test.** `mapping_with_a_dotted_field_before_its_disabled_parent_can_grow`.
 
-**Cost.** The dotted field stays indexed. After the first change the mapping shows it within the disabled object, so a restored copy only stores it, as with the other order.
+**Regression.** The fields tester found that the grown mapping had the field within the disabled object, so a restore did not index it, and an export failed if it was a `copy_to` target.
+A change now writes it before its parent again, under its dotted name. The same test covers that.
+
+**Cost.** None. Such a mapping still cannot grow while a node of `dd3df4c` coordinates.

@@ -356,6 +356,10 @@ fn mapping_with_a_dotted_field_before_its_disabled_parent_can_grow() {
         let new_fields = detect_fields(&definition, json!({"size": {"width": 1}}));
         let definition = definition.add_new_fields(&[new_fields]).unwrap();
         assert!(definition.schema.find_field("size.width").is_some());
+        let exported = format!(r#"{{"mappings":{}}}"#, definition.mappings_json);
+        let restored = parse_index_definition("shop", exported.as_bytes()).unwrap();
+        assert_eq!(restored.schema.fields, definition.schema.fields);
+        assert!(add_properties(&restored, json!({"stock": {"type": "long"}})).is_ok());
         let update = json!({"properties": {"size": {"enabled": false}}});
         assert!(definition.merge_mappings(&update.to_string()).is_err());
     }

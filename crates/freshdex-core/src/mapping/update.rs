@@ -6,7 +6,7 @@ use super::properties::{SchemaBuilder, get_type_name};
 use super::{MAX_MAPPINGS_BYTES, NewField, check_mappings_size, create_conflict_error, join_path};
 use crate::date::DateFormat;
 use crate::json::{JsonMembers, JsonValue};
-use crate::{IndexDefinition, Result};
+use crate::{IndexDefinition, Result, Schema};
 
 /// Parameters of a leaf that an update replaces. The others must stay as they are.
 const UPDATABLE_PARAMETERS: [&str; 8] = [
@@ -102,9 +102,34 @@ impl IndexDefinition {
         for update in updates {
             merge_object("", &mut mappings, update, MergeKind::Update)?;
         }
+        restore_dotted_names(&self.schema, "", &mut mappings);
         let json = mappings.to_string();
         check_mappings_size(&json)?;
         Ok(json)
+    }
+}
+
+/// Moves each child of a disabled object that `schema` has before that object, under a dotted name. A schema that is
+/// built from `mapping` has it only there.
+fn restore_dotted_names(schema: &Schema, path: &str, mapping: &mut JsonValue<'_>) {
+    let Some(JsonValue::Object(properties)) = mapping.find_member_mut("properties") else {
+        return;
+    };
+    for (name, mut child) in std::mem::take(properties) {
+        let child_path = join_path(path, &name);
+        restore_dotted_names(schema, &child_path, &mut child);
+        if (schema.objects.get(&child_path)).is_some_and(|object| !object.is_enabled)
+            && let Some(JsonValue::Object(members)) = child.find_member_mut("properties")
+        {
+            let mapped_members = members.extract_if(.., |(key, _)| {
+                let path = join_path(&child_path, key);
+                schema.find_field(&path).is_some() || schema.objects.contains_key(&path)
+            });
+            properties.extend(
+                mapped_members.map(|(key, member)| (join_path(&name, &key).into(), member)),
+            );
+        }
+        properties.push((name, child));
     }
 }
 
