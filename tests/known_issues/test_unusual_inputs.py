@@ -1,4 +1,4 @@
-"""Dotted keys below arrays, bulks whose items disagree on a new field, and the split of remembered deletes."""
+"""Dotted keys below arrays."""
 
 import os
 import re
@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, run_freshdex
 
 
@@ -36,11 +36,3 @@ class UnusualInputTest(unittest.TestCase):
         response = self.connection.send_request(Request("POST", "/shop/_update/1", body))
         self.assertIn("script exceeds the limit", str(response.body))
         check_promise(self.get_peak_memory_bytes() - initial_bytes < 320 << 20, True)
-
-    @expect_failure
-    def test_script_does_not_see_the_object_of_a_later_item(self) -> None:
-        self.require_success("PUT", "")
-        lines: list[Json] = [{"index": {"_id": "1"}}, {"offer.price": None}]
-        lines += [{"update": {"_id": "1"}}, {"script": "ctx._source.remove('offer')"}]
-        self.require_success("POST", "/_bulk", [*lines, {"index": {}}, {"offer.price": 5}])
-        check_promise(bool(self.require_success("GET", "/_doc/1")["_source"]), True)

@@ -22,7 +22,14 @@ const WORK_PER_INPUT_BYTE: usize = 64;
 const MIN_WORK_BYTES: usize = 64 << 10;
 
 impl Script {
-    fn names_only_leaves(&self, schema: &Schema) -> bool {
+    /// Returns whether the script can reach the top-level member `name`, also through a dotted key.
+    pub fn may_use_member(&self, name: &str) -> bool {
+        self.has_computed_members
+            || (self.member_names.iter()).any(|key| key.split('.').next() == Some(name))
+    }
+
+    /// Returns whether the script uses only mapped members that are not objects.
+    pub fn names_only_leaves(&self, schema: &Schema) -> bool {
         let is_leaf = |member: &Member| member.inputs.iter().any(|input| input.path.is_empty());
         !self.has_computed_members
             && self
@@ -55,9 +62,7 @@ impl Script {
     fn may_read_unmapped_values(&self, schema: &Schema) -> bool {
         let is_used = |path: &str| {
             path.is_empty()
-                || self.has_computed_members
-                || (self.member_names.iter())
-                    .any(|name| name.split('.').next() == path.split('.').next())
+                || self.may_use_member(path.split_once('.').map_or(path, |(name, _)| name))
         };
         schema.objects.iter().any(|(path, object)| {
             (!object.is_enabled || object.dynamic == Some(Dynamic::False)) && is_used(path)

@@ -51,10 +51,12 @@ pub async fn read_stored_rows(
     let missing_keys = Vec::from_iter(missing_keys);
     Ok(Arc::new(StoredRows {
         index_id: index.id,
+        read_millis: jiff::Timestamp::now().as_millisecond(),
         request: request.clone(),
         deleted_versions: read_deleted_versions(api, index, missing_keys).await?,
         documents: keys.into_iter().zip(documents).collect(),
         _credit: credit,
+        growth_credit: api.response_budget.create_credit(None).into(),
     }))
 }
 

@@ -243,11 +243,14 @@ impl Batch {
             upsert_result: UpsertResult::Unknown,
         };
         let encode = |schema: &Schema, item: ItemRequest<'_>, form| {
+            buffer.encoded.truncate(operation_offset);
             encode_item(&mut buffer.encoded, schema, metadata, item, form)
         };
-        let form = self
+        let result = self
             .new_fields
-            .encode_item(&definition.schema, item, encode)?;
+            .encode_item(&definition.schema, item, encode);
+        // A dry run can refuse an item that is already encoded.
+        let form = result.inspect_err(|_| buffer.encoded.truncate(operation_offset))?;
         set_semantics_version(&mut buffer.encoded, operation_offset, semantics);
         buffer.operation_count += 1;
         Ok((shard_id, form))

@@ -79,6 +79,8 @@ pub struct ItemDecisions {
     expected_schema: Option<Box<Schema>>,
     /// Those of the current parse.
     tentative: BTreeMap<usize, Decision>,
+    /// The hash of the row after each script that precedes a new field of one of its objects.
+    pub(super) row_hashes: BTreeMap<usize, u64>,
 }
 
 impl ItemDecisions {
@@ -113,6 +115,7 @@ impl ItemDecisions {
         });
         if !has_objects || !has_fields {
             (self.confirmed).retain(|_, decision| !matches!(decision, Decision::Invalid(_)));
+            self.row_hashes.clear();
         }
     }
 }

@@ -15,14 +15,19 @@ use freshdex_core::service::IndexId;
 use freshdex_core::{ErrorKind, Result, Schema, Version};
 use freshdex_flow::Credit;
 use freshdex_script::{Interpreter, RowMetadata};
+use parking_lot::Mutex;
 
 use super::patch_merger::PatchMerger;
+use super::script_results::hash_source;
 use super::{Action, InlineScript, RowRequest, validate_document};
 
 /// After this many bytes of rows and of scripts' work, the further items of a batch are evaluated without sources.
 const MAX_WORK_BYTES: usize = 128 << 20;
 /// What each level of [`RowPriority`] adds to that limit for the items of its rows.
 const PRIORITY_WORK_BYTES: usize = 32 << 20;
+
+/// The copies of a result that a request can keep: in the dry run, in a decision and in the batch.
+const RESULT_COPY_COUNT: usize = 3;
 
 /// Decides whose scripts are evaluated if not all rows of a batch fit into the limits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +42,8 @@ pub enum RowPriority {
 pub struct StoredRows {
     /// The index that they were read from. The name in the request can move to another.
     pub index_id: IndexId,
+    /// The `ctx._now` of each dry run on these rows.
+    pub read_millis: i64,
     /// What was read. A later parse can extend it.
     pub request: RowRequest,
     pub documents: BTreeMap<String, Option<Document>>,
@@ -44,6 +51,8 @@ pub struct StoredRows {
     pub deleted_versions: BTreeMap<String, u64>,
     /// Accounts for the sources.
     pub _credit: Credit,
+    /// Accounts for the bytes by which the results of scripts exceed their rows and their items.
+    pub growth_credit: Mutex<Credit>,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +95,15 @@ enum RowState {
     Exists(Row),
 }
 
+impl RowState {
+    fn get_source_bytes(&self) -> usize {
+        match self {
+            Self::Exists(row) => row.source_json.len(),
+            Self::Unknown | Self::Missing { .. } => 0,
+        }
+    }
+}
+
 pub(super) enum Outcome {
     /// Any value of the item may be written.
     Unknown,
@@ -104,6 +122,18 @@ pub(super) struct Evaluation {
 }
 
 impl Evaluation {
+    /// Returns a hash of the row after the item, if its source is known.
+    pub fn hash_row(&self) -> Option<u64> {
+        let source = match &self.new_state {
+            RowState::Unknown => return None,
+            RowState::Missing { .. } => JsonValue::Null,
+            RowState::Exists(row) => {
+                JsonValue::parse_source(decode_text(&row.source_json).ok()?).ok()?
+            }
+        };
+        Some(hash_source(&source))
+    }
+
     /// Returns whether there is no row after the item.
     pub fn is_row_missing(&self) -> bool {
         matches!(self.new_state, RowState::Missing { .. })
@@ -120,6 +150,9 @@ pub(super) struct DryRun {
     pub stored_rows: Arc<StoredRows>,
     /// For each key, its last valid item's index and the state after that.
     states: BTreeMap<String, (usize, RowState)>,
+    /// The required size of [`StoredRows::growth_credit`].
+    growth_bytes: usize,
+    is_budget_exceeded: bool,
     work_bytes: usize,
     /// The limit of `work_bytes` for the last evaluated item.
     max_work_bytes: usize,
@@ -175,6 +208,8 @@ impl DryRun {
         Self {
             stored_rows,
             states: BTreeMap::new(),
+            growth_bytes: 0,
+            is_budget_exceeded: false,
             work_bytes: 0,
             max_work_bytes: MAX_WORK_BYTES,
             has_skipped_script: false,
@@ -234,12 +269,21 @@ impl DryRun {
         }
     }
 
-    /// Records that `item` is sent.
+    /// Records that `item` is sent. If its result exceeds the free budget, no further script runs.
     pub fn record_item(&mut self, item: ItemRequest<'_>, evaluation: Evaluation) {
         if self.stored_rows.documents.contains_key(item.key) {
+            let input_bytes = self.get_state(item.key).get_source_bytes() + item.source.len();
+            let added_bytes = (evaluation.new_state.get_source_bytes()).saturating_sub(input_bytes);
+            self.growth_bytes += added_bytes * RESULT_COPY_COUNT;
+            let mut credit = self.stored_rows.growth_credit.lock();
+            self.is_budget_exceeded |= credit.reserve_bytes(self.growth_bytes as u64).is_err();
             self.states
                 .insert(item.key.to_owned(), (item.index, evaluation.new_state));
         }
+    }
+
+    pub fn has_later_item(&self, key: &str, item_index: usize) -> bool {
+        (self.states.get(key)).is_some_and(|(index, _)| *index > item_index)
     }
 
     pub fn is_last_item(&self, key: &str, item_index: usize) -> bool {
@@ -402,8 +446,12 @@ impl DryRun {
         source_json: &str,
         document_version: Option<u64>,
     ) -> Option<Change> {
-        if source_json.is_empty() || self.work_bytes > self.max_work_bytes {
-            self.has_skipped_script = true;
+        if source_json.is_empty()
+            || self.work_bytes > self.max_work_bytes
+            || self.is_budget_exceeded
+        {
+            // A higher priority would not free the budget.
+            self.has_skipped_script = !self.is_budget_exceeded;
             // Apply refuses a result with a field that no other item has added, and the client repeats the item.
             return Some(Change::Write {
                 written_json: "{}".to_owned(),
@@ -412,8 +460,8 @@ impl DryRun {
         }
         let script = InlineScript::parse_value(script).ok()?;
         let arena = Bump::new();
-        let mut interpreter =
-            Interpreter::new(script.create_call(), schema, item.semantics, &arena);
+        let call = (script.script).create_call(&script.params_json, self.stored_rows.read_millis);
+        let mut interpreter = Interpreter::new(call, schema, item.semantics, &arena);
         let effect = interpreter.run_on_source(
             RowMetadata {
                 key: item.key,
@@ -487,7 +535,7 @@ fn create_replacement(schema: &Schema, json: String) -> Change {
 }
 
 /// Returns the source that a row has after a write of the document `json`.
-fn create_stored_form(schema: &Schema, json: &str) -> String {
+pub(super) fn create_stored_form(schema: &Schema, json: &str) -> String {
     let Ok(mut source) = JsonValue::parse_source(json) else {
         return String::new();
     };

@@ -10,6 +10,7 @@ mod patch_merger;
 mod response;
 mod row_request;
 mod script;
+mod script_results;
 mod update;
 
 pub use action::{Action, ActionMetadata};

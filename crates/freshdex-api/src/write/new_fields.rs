@@ -14,11 +14,13 @@ use freshdex_core::document::check_document_size;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
 use freshdex_core::operation::Condition;
-use freshdex_core::{ErrorKind, Result, Schema};
+use freshdex_core::{Error, ErrorKind, Result, Schema};
+use freshdex_script::Script;
 
 use super::batch::SourceError;
 use super::decisions::{Decision, ItemDecisions};
-use super::dry_run::{DryRun, ItemRequest, Outcome, StoredRows, UpdateParts};
+use super::dry_run::{DryRun, Evaluation, ItemRequest, Outcome, StoredRows, UpdateParts};
+use super::script_results::ScriptResults;
 use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
 use super::{Action, InlineScript, RowRequest};
 
@@ -49,6 +51,7 @@ pub struct NewFields {
     /// Includes the request of the stored rows. `None` if each update is known to be applied.
     row_request: Option<RowRequest>,
     pub(super) dry_run: Option<Box<DryRun>>,
+    script_results: ScriptResults,
 }
 
 fn is_unmapped(result: &EncodingResult) -> bool {
@@ -78,12 +81,19 @@ impl NewFields {
     /// Returns the request, unless the stored rows satisfy it.
     pub fn take_row_request(&mut self) -> Option<RowRequest> {
         let previous = (self.dry_run.as_ref()).map(|dry_run| &dry_run.stored_rows.request);
-        self.row_request
-            .take_if(|request| !request.keys.is_empty() && previous != Some(request))
+        let keys = (self.script_results.list_affected_runs()).map(|run| run.key.clone());
+        self.row_request.as_mut()?.keys.extend(keys);
+        let request = (self.row_request)
+            .take_if(|request| !request.keys.is_empty() && previous != Some(request))?;
+        self.decisions.row_hashes.clear();
+        Some(request)
     }
 
     /// Is called once the cluster has received `documents`. The next parse then keeps the results of this one.
     pub fn confirm_decisions(&mut self) {
+        let hashes = (self.script_results.list_affected_runs())
+            .filter_map(|run| Some((run.item_position, run.row_hash?)));
+        self.decisions.row_hashes.extend(hashes);
         self.decisions.confirm_parse(self.extended_schema.take());
     }
 
@@ -137,13 +147,41 @@ impl NewFields {
             request.needs_whole_sources |= item.condition != Condition::None && item.index > 0;
             // Any script can decide what a later item of its row writes.
             if let Ok(Some(script)) = &result {
-                request.add_script(schema, item, script);
+                self.add_script(schema, item, script);
             }
         }
         if self.dry_run.is_none() && !matches!(result, Err(SourceError::Item(_))) {
             return result.map(|_| UpdateForm::Mapped);
         }
         self.resolve_item(schema, item, result, &mut encode)
+    }
+
+    fn add_script(&mut self, schema: &Schema, item: ItemRequest<'_>, script: &Arc<Script>) {
+        let Some(request) = &mut self.row_request else {
+            return;
+        };
+        request.add_script(schema, item, script);
+        if !script.names_only_leaves(schema) {
+            (self.script_results).add_script(self.item_position, item.key, script);
+        }
+    }
+
+    /// Fails if the script of `item` had another result without the fields of the later items.
+    fn check_script_result(
+        &self,
+        item: ItemRequest<'_>,
+        evaluation: &Evaluation,
+    ) -> Result<(), SourceError> {
+        if let Some(&expected) = self.decisions.row_hashes.get(&self.item_position)
+            && evaluation.hash_row().is_some_and(|hash| hash != expected)
+        {
+            let reason = format!(
+                "[{}]: the script was not applied, because a later item of the bulk has mapped the object of a dotted key, which changes its result; repeat it",
+                item.key
+            );
+            return Err(SourceError::Item(Error::overloaded(reason).into()));
+        }
+        Ok(())
     }
 
     /// `result` is that of encoding `item` with the current schema.
@@ -193,6 +231,9 @@ impl NewFields {
         let current_schema = self.extended_schema.as_deref().unwrap_or(schema);
         let evaluation =
             (dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
+        if let Some(evaluation) = &evaluation {
+            self.check_script_result(item, evaluation)?;
+        }
         if let Some((request, dry_run)) = self.row_request.as_mut().zip(dry_run.as_ref())
             && dry_run.has_skipped_script
             && !is_mapped
@@ -267,6 +308,9 @@ impl NewFields {
                     .map_or(item, |decision| decision.apply_to_item(item));
                 evaluation =
                     dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
+            }
+            if let Some(run) = self.script_results.find_current_run(self.item_position) {
+                run.row_hash = evaluation.hash_row();
             }
             dry_run.record_item(item, evaluation);
         }
@@ -349,7 +393,7 @@ impl NewFields {
             .scripted_keys
             .extend(parts.script.map(|_| item.key.to_owned()));
         if let Some(Ok(inline)) = parts.script.map(InlineScript::parse_value) {
-            request.add_script(schema, item, &inline.script);
+            self.add_script(schema, item, &inline.script);
         }
         (self.dry_run.as_ref())
             .is_none_or(|dry_run| !dry_run.stored_rows.documents.contains_key(item.key))
@@ -416,6 +460,8 @@ impl NewFields {
         })?;
         self.mappings_bytes = mappings_bytes;
         if !new_fields.is_empty() {
+            self.script_results
+                .add_fields(self.item_position, &new_fields);
             self.documents.push(new_fields);
         }
         Ok(value)

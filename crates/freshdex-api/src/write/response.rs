@@ -113,7 +113,10 @@ impl Batch {
                 return Outcome {
                     action,
                     key,
-                    result: Err(Cow::Borrowed(error)),
+                    result: Err(match batch_result {
+                        Ok(_) => self.convert_item_error(index, key, error),
+                        Err(_) => Cow::Borrowed(error),
+                    }),
                 };
             }
             let position = self.shard_positions[item.shard_id as usize] as usize;
@@ -146,11 +149,26 @@ impl Batch {
             Some(dry_run) if dry_run.is_last_item(key, item_index) => {
                 Error::overloaded(reason).into()
             }
-            _ => ApiError::new(
-                StatusCode::CONFLICT,
-                "version_conflict_engine_exception",
-                reason,
-            ),
+            _ => create_order_conflict(reason),
+        }
+    }
+
+    /// Replaces a 429 if a repetition of the item would reorder it with a later one.
+    #[cold]
+    fn convert_item_error<'a>(
+        &self,
+        item_index: usize,
+        key: &str,
+        error: &'a ApiError,
+    ) -> Cow<'a, ApiError> {
+        match &self.new_fields.dry_run {
+            Some(dry_run)
+                if error.status == StatusCode::TOO_MANY_REQUESTS
+                    && dry_run.has_later_item(key, item_index) =>
+            {
+                Cow::Owned(create_order_conflict(error.reason.clone()))
+            }
+            _ => Cow::Borrowed(error),
         }
     }
 
@@ -369,6 +387,14 @@ pub(super) fn create_item_error(action: Action, key: &str, result: &OperationRes
             "[{key}]: version conflict, current version [{document_version}] and seqNo [{sequence_number}]"
         )
     };
+    ApiError::new(
+        StatusCode::CONFLICT,
+        "version_conflict_engine_exception",
+        reason,
+    )
+}
+
+fn create_order_conflict(reason: String) -> ApiError {
     ApiError::new(
         StatusCode::CONFLICT,
         "version_conflict_engine_exception",

@@ -19,7 +19,7 @@ use serde::de::IgnoredAny;
 
 use super::ActionMetadata;
 use super::batch::SourceError;
-use super::dry_run::{ItemRequest, UpsertResult};
+use super::dry_run::{ItemRequest, UpsertResult, create_stored_form};
 use super::script::InlineScript;
 use crate::error::ApiError;
 use crate::limits::check_limit;
@@ -269,9 +269,13 @@ impl<'a> UpdateOptions<'a> {
             let start = reader.clone();
             JsonValue::read_value(reader)?;
             let json = reader.get_text_since(&start);
-            return match self.is_upsert_discarded {
-                true => encode_unchecked_document(schema, semantics, json, encoder),
-                false => encode_document(schema, json.as_bytes(), encoder),
+            return match encode_document(schema, json.as_bytes(), encoder) {
+                Err(_) if self.is_upsert_discarded => {
+                    // Apply must run the script on the same input as the dry run.
+                    let json = create_stored_form(schema, json);
+                    encode_unchecked_document(schema, semantics, &json, encoder)
+                }
+                result => result,
             };
         }
         read_versioned_document(schema, semantics, reader, encoder)

@@ -170,3 +170,55 @@ async fn only_the_result_of_a_scripted_upsert_must_fit_the_mapping() -> Result<(
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn discarded_upsert_has_nested_keys_in_a_bulk_that_adds_a_field() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let script = "if ($.offer?.stock == 0) ctx.op = 'none'";
+    let items = [
+        format_scripted_upsert(script, json!({"offer.stock": 0})),
+        format_scripted_upsert(script, json!({"offer.stock": 0, "size": "XL"})),
+        format_item("index", 3, json!({"color": "red"})),
+    ];
+    let first_item = format_item("index", 2, json!({"offer.stock": 1, "size": 1}));
+    let actual = run_bulks(client, "shop", &[first_item, items.concat()]).await?;
+    assert_eq!(actual[0], json!([201, 200, 200, 201]));
+    assert_eq!(actual[1], Value::Null);
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_is_refused_only_if_the_object_of_a_later_item_changes_its_result() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    // The script, the `_id` of the later item, and the script's status.
+    let cases = [
+        ("$.remove('offer')", 2, 429),
+        ("$.stock = $.containsKey('offer') ? 2 : 3", 2, 429),
+        ("if ($.offer != null) ctx.op = 'delete'", 2, 429),
+        ("$.remove('offer')", 1, 409),
+        ("$.stock++", 2, 200),
+        ("$['offer.tax'] = 2", 2, 200),
+        ("if ($['offer.price'] == null) $.stock = ctx._now", 2, 200),
+    ];
+    for (number, (script, later_key, status)) in cases.into_iter().enumerate() {
+        let items = [
+            format_item("index", 1, json!({"offer.price": null, "stock": 1})),
+            format_item("update", 1, json!({"script": script})),
+            format_item("index", later_key, json!({"offer.price": 5})),
+        ];
+        let actual = run_bulks(client, &format!("bulk-{number}"), &[items.concat()]).await?;
+        let later_status = if later_key == 1 { 200 } else { 201 };
+        assert_eq!(actual[0], json!([201, status, later_status]), "{script}");
+        if status == 429 {
+            let unchanged = json!({"offer": {"price": null}, "stock": 1});
+            assert_eq!(actual[1], unchanged, "{script}");
+            let statuses = send_bulk(client, &format!("bulk-{number}"), &items[1]).await?;
+            assert_eq!(statuses, [200], "{script}");
+        }
+    }
+    Ok(())
+}

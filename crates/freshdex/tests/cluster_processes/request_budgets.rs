@@ -116,6 +116,44 @@ async fn doc_values_are_within_the_response_budget() -> Result<()> {
 }
 
 #[tokio::test]
+async fn results_of_dry_runs_share_the_response_budget() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[json!(1)]).await?;
+    let format_item = |name: &str, key: u32, body: &Value| {
+        format!(
+            "{}\n{body}\n",
+            json!({"update": {"_index": name, "_id": key}})
+        )
+    };
+    // Each result has 1 MiB.
+    let (doubling, elements) = ("s += s;".repeat(13), ["s"; 16].join(","));
+    let script = format!("String s = 'xxxxxxxx'; {doubling} ctx._source.blob = [{elements}]");
+    let upsert = json!({"script": script, "scripted_upsert": true, "upsert": {}});
+    let mut bulk = String::new();
+    // One batch alone may exceed the budget.
+    for name in ["first", "second"] {
+        let index = json!({"mappings": {"properties": {"blob": {"enabled": false}}}});
+        (client.send_request(Method::PUT, &format!("/{name}"), index)).await?;
+        bulk.extend((1..=5).map(|key| format_item(name, key, &upsert)));
+    }
+    (client.post_json("/second/_doc/0", json!({"blob": {"stock": 1}}))).await?;
+    // Only a dry run finds the field that this adds.
+    let last_item = format_item(
+        "second",
+        0,
+        &json!({"script": "ctx._source.putAll(ctx._source.blob)"}),
+    );
+    let response = client.post_json("/_bulk", bulk + &last_item).await?;
+    assert_eq!(response["items"][0]["update"]["status"], 201);
+    let error = response["items"][10]["update"]["error"].to_string();
+    assert!(error.contains("adds a field; repeat it"), "{response}");
+    assert_eq!(
+        client.post_json("/_bulk", last_item).await?["errors"],
+        false
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn empty_buckets_are_within_the_budgets_of_a_replica_and_a_gateway() -> Result<()> {
     for node_count in [1, 2] {
         let (_directory, _cluster, client) =
