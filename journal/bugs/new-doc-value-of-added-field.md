@@ -1,10 +1,15 @@
-# `docvalue_fields` returns the value of a field that its row has not entered (open)
+# `docvalue_fields` returns the value of a field that its row has not entered
 
 **Found by** the applications tester. A row that precedes an added field matches no query on it, but `docvalue_fields` returns its stored value. OpenSearch returns none.
 
 **Cause.** The gateway derives these values from `_source`, with the current mapping.
 
-**No fix has been tried.** The gateway cannot tell: a hit has only its `_seq_no`, and a shard records the sequence number of its last change of the schema (`unmapped_through`), not one per field.
-Omitting the values of all rows below that would hide those of the earlier fields. A fix must read the values from the shard's columns, which needs a new form of hit in the peer protocol.
+The manual of `dd3df4c` says that an older row enters an added field when it next changes, and promises no derived value.
 
-**Test.** `test_older_row_has_no_doc_value_of_an_added_field`.
+**Fix.** Once a mapping has changed, the replica returns the values from the row's columns with its source. That also covers a changed `ignore_above` or `copy_to`.
+A new kind of peer request carries them from cluster version 3. Below that version, the hits of other nodes keep the derived values.
+Comparing `_seq_no` was rejected: a shard records only its last change of the schema, so that would hide the values of earlier fields.
+
+**Test.** `docvalue_fields_returns_only_the_values_that_a_row_has_entered`. For rows that follow their fields, 300 random requests on ten types, three nodes, scrolls and points in time had the same responses as before.
+
+**Cost.** The values count towards the limit of a search's sources. The time was not measured.

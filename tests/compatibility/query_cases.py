@@ -183,6 +183,14 @@ def list_expansion_requests() -> Iterator[Request]:
         multi_match = {"multi_match": {"query": "shoes", "fields": ["title^3", other_field]}}
         yield Request("POST", f"{path}/_search", {"query": multi_match, "min_score": min_score, "size": 0})
     yield Request("DELETE", path)
+    for is_indexed in [True, False]:
+        mappings = {"properties": {"brand": {"type": "keyword", "index": is_indexed}}}
+        yield Request("PUT", path, {"settings": {"number_of_shards": 1}, "mappings": mappings})
+        for key, brand in enumerate(["a", "b", "", "c"]):
+            yield Request("PUT", f"{path}/_doc/{key}?refresh=true", {"brand": brand})
+        query = {"match": {"brand": {"query": "a", "fuzziness": 1, "max_expansions": 2}}}
+        yield Request("POST", f"{path}/_search", {"query": query, "sort": "brand"})
+        yield Request("DELETE", path)
 
 
 def list_query_cases() -> Iterator[Request]:

@@ -173,6 +173,9 @@ pub struct SourceFilter {
     pub excludes: Vec<String>,
     /// The most bytes of filtered sources that one node fetches for the read.
     pub limit_bytes: Option<u64>,
+    /// The attributes whose values are returned in [`Document::doc_values`]. Those count towards `limit_bytes`.
+    #[serde(skip)]
+    pub doc_value_fields: Vec<FieldId>,
 }
 
 impl SourceFilter {
@@ -199,6 +202,33 @@ pub struct Document {
     pub sequence_number: Version,
     /// The filtered `_source` as a JSON object; empty if the filter is disabled.
     pub source_json: Bytes,
+    /// `None` without [`SourceFilter::doc_value_fields`], or from another node below cluster version 3.
+    #[serde(skip)]
+    pub doc_values: Option<DocValues>,
+}
+
+/// Values from the columns of one row, as a sequence of encoded pairs of a [`FieldId`] and a [`Scalar`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DocValues(Vec<u8>);
+
+impl DocValues {
+    pub fn push_value(&mut self, field_id: FieldId, value: Scalar) {
+        self.0 = postcard::to_extend(&(field_id, value), std::mem::take(&mut self.0))
+            .expect("a scalar is serializable");
+    }
+
+    pub fn list_values(&self) -> impl Iterator<Item = (FieldId, Scalar)> {
+        let mut remainder = &self.0[..];
+        std::iter::from_fn(move || {
+            let pair;
+            (pair, remainder) = postcard::take_from_bytes(remainder).ok()?;
+            Some(pair)
+        })
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -223,7 +253,16 @@ pub struct SearchResponse {
 impl Document {
     /// Returns about the size of the document in a message or a response.
     pub fn estimate_size_bytes(&self) -> usize {
-        128 + self.key.len() + self.source_json.len()
+        128 + self.key.len() + self.get_payload_bytes()
+    }
+
+    /// Returns the bytes that count towards [`SourceFilter::limit_bytes`].
+    pub fn get_payload_bytes(&self) -> usize {
+        self.source_json.len()
+            + self
+                .doc_values
+                .as_ref()
+                .map_or(0, DocValues::get_size_bytes)
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Budget<'a> {
     reserve_memory: &'a dyn Fn(u64) -> Result<()>,
     /// See [`Self::with_stable_frequencies`].
     pub(crate) allows_stable_frequencies: bool,
+    /// See [`Self::with_keyword_expansion_limit`].
+    pub(crate) limits_keyword_expansions: bool,
     memory_bytes: Cell<usize>,
     reserved_bytes: Cell<usize>,
 }
@@ -45,6 +47,7 @@ impl<'a> Budget<'a> {
             reservation_limit_nanos: u64::MAX,
             reserve_memory: &|_| Ok(()),
             allows_stable_frequencies: true,
+            limits_keyword_expansions: true,
             memory_bytes: Cell::new(0),
             reserved_bytes: Cell::new(MEMORY_STEP_BYTES),
         }
@@ -70,6 +73,14 @@ impl<'a> Budget<'a> {
     pub fn with_stable_frequencies(self, allows_stable_frequencies: bool) -> Self {
         Self {
             allows_stable_frequencies,
+            ..self
+        }
+    }
+
+    /// Sets whether `max_expansions` applies to a keyword. All replicas of a shard must agree.
+    pub fn with_keyword_expansion_limit(self, limits_keyword_expansions: bool) -> Self {
+        Self {
+            limits_keyword_expansions,
             ..self
         }
     }

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::operation::{MemberName, SourceValue};
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
-use freshdex_core::search::{Document, SourceFilter};
+use freshdex_core::search::{DocValues, Document, SourceFilter};
 use freshdex_core::source_filter::MemberSelection;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{Row, RowReader, Snapshot};
 use smallvec::SmallVec;
 
 use crate::Budget;
+use crate::filter::attribute::Attribute;
 
 /// The time to parse a member that a filter keeps in part.
 const PARSE_NANOS_PER_BYTE: u64 = 9;
@@ -31,7 +32,38 @@ pub fn fetch_documents(
     if row_ids.is_empty() {
         return Ok(Vec::new());
     }
-    DocumentReader::new(snapshot, source_filter).read_documents(row_ids, budget)
+    let mut documents =
+        DocumentReader::new(snapshot, source_filter).read_documents(row_ids, budget)?;
+    if !source_filter.doc_value_fields.is_empty() {
+        add_doc_values(snapshot, row_ids, source_filter, budget, &mut documents)?;
+    }
+    Ok(documents)
+}
+
+/// `documents` is parallel to `row_ids`.
+fn add_doc_values(
+    snapshot: &Snapshot,
+    row_ids: &[RowId],
+    source_filter: &SourceFilter,
+    budget: &Budget<'_>,
+    documents: &mut [Document],
+) -> Result<()> {
+    let mut size_bytes = documents.iter().map(Document::get_payload_bytes).sum();
+    for &field_id in &source_filter.doc_value_fields {
+        let attribute = Attribute::open(snapshot, field_id)?;
+        for (&row_id, document) in row_ids.iter().zip(&mut *documents) {
+            let values = document.doc_values.get_or_insert_with(DocValues::default);
+            let initial_bytes = values.get_size_bytes();
+            attribute.visit_values(row_id, attribute.column.get_cell(row_id), |cell| {
+                values.push_value(field_id, attribute.decode_cell(cell))
+            });
+            let added_bytes = values.get_size_bytes() - initial_bytes;
+            size_bytes += added_bytes;
+            source_filter.check_size(size_bytes)?;
+            budget.charge_work(added_bytes as u64)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the document of each key, or `None` for a key that does not exist.
@@ -129,6 +161,7 @@ impl<'a> DocumentReader<'a> {
                 document_version: row.document_version,
                 sequence_number: row.sequence_number,
                 source_json: Bytes::new(),
+                doc_values: None,
             });
             self.source_filter.check_size(json.len())
         })?;

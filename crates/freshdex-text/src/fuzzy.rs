@@ -114,7 +114,11 @@ impl<'a> FuzzyMatcher<'a> {
             return Comparison::Mismatch;
         }
         let min_length = term.chars().count().min(self.query.token.chars().count());
-        Comparison::Match(1.0 - distance as f32 / min_length.max(1) as f32)
+        // As in Lucene, a difference from an empty string has a similarity of negative infinity.
+        Comparison::Match(match distance {
+            0 => 1.0,
+            _ => 1.0 - distance as f32 / min_length as f32,
+        })
     }
 }
 

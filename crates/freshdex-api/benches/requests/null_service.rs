@@ -25,6 +25,7 @@ impl NullService {
             document_version: 12,
             sequence_number: 123_456_789,
             source_json,
+            doc_values: None,
         };
         Self { index, document }
     }

@@ -108,8 +108,7 @@ impl ChangeByQuery {
         search.is_unordered |= sort.is_none_or(|sort| sort.list_elements().is_empty());
         let member_names = match &change.script {
             // A row may have values that precede `dynamic: true`. A restored index has no history that would tell.
-            None if !is_delete && schema.may_add_fields() => None,
-            Some(_) if schema.may_add_fields() && schema.has_changed_dynamic() => None,
+            _ if !is_delete && schema.may_add_fields() => None,
             Some(script) => script.script.list_patched_members(schema),
             None => Some(Vec::new()),
         };

@@ -235,7 +235,7 @@ pub async fn write_search_response(
         response
             .hits
             .iter()
-            .map(|hit| hit.document.source_json.len() as u64)
+            .map(|hit| hit.document.get_payload_bytes() as u64)
             .sum(),
     )?;
     let input_bytes = response.estimate_size_bytes();

@@ -1,4 +1,6 @@
 //! `stored_fields` and `docvalue_fields`. Their values are derived from `_source`, as the indexes derive them.
+//!
+//! Once a mapping has changed, only the columns tell which values an older row has entered, so doc values are read from those.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +8,7 @@ use freshdex_core::date::DateFormat;
 use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::schema::{Field, FieldKind, MemberId};
-use freshdex_core::search::{Document, SourceFilter};
+use freshdex_core::search::{DocValues, Document, SourceFilter};
 use freshdex_core::source_filter::{MemberSelection, matches_wildcard};
 use freshdex_core::value::{FieldValue, Scalar, extract_field_values, extract_fitting_values};
 use freshdex_core::{Error, FieldId, IndexDefinition, Result, Schema};
@@ -162,6 +164,12 @@ impl FieldOptions {
         let source_filter = filter.clone();
         let includes_all = !filter.is_disabled && filter.includes.is_empty();
         filter.is_disabled &= fields.is_empty();
+        if definition.schema.get_version() > 0 {
+            filter.doc_value_fields = (fields.iter())
+                .filter(|(_, forms)| forms.iter().any(|form| matches!(form, Form::DocValues(_))))
+                .map(|(&field_id, _)| field_id)
+                .collect();
+        }
         let mut member_ids = Vec::new();
         for (member_id, member) in (0..).zip(&definition.schema.members) {
             if member
@@ -321,7 +329,14 @@ impl FieldSelection {
         mut values: BTreeMap<FieldId, Vec<Scalar>>,
         document: Option<&Document>,
     ) {
-        values.retain(|field_id, _| !self.fields[field_id].is_empty());
+        let doc_values = document.and_then(|document| document.doc_values.as_ref());
+        let is_derived = |form: &Form| doc_values.is_none() || matches!(form, Form::Stored);
+        values.retain(|field_id, _| self.fields[field_id].iter().any(is_derived));
+        let mut column_values = BTreeMap::<_, Vec<_>>::new();
+        for (field_id, scalar) in doc_values.into_iter().flat_map(DocValues::list_values) {
+            values.entry(field_id).or_default();
+            column_values.entry(field_id).or_default().push(scalar);
+        }
         if values.is_empty() && self.metadata_fields.is_empty() {
             return;
         }
@@ -336,7 +351,11 @@ impl FieldSelection {
                 .push_string(&field.name)
                 .push_raw(":[");
             for form in &self.fields[&field_id] {
-                write_values(output, field, form, &mut scalars);
+                let scalars = match is_derived(form) {
+                    true => &mut scalars,
+                    false => column_values.entry(field_id).or_default(),
+                };
+                write_values(output, field, form, scalars);
             }
             output.push_raw("]");
         }

@@ -516,5 +516,6 @@ pub fn create_document(key: &str) -> Document {
         document_version: 2,
         sequence_number: 9,
         source_json,
+        doc_values: None,
     }
 }

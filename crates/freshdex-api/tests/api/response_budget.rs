@@ -23,6 +23,7 @@ async fn start_server(source_mib: usize) -> TestServer {
         document_version: 1,
         sequence_number: 1,
         source_json,
+        doc_values: None,
     };
     server.lock_state().search_response.hits = vec![Hit {
         document,

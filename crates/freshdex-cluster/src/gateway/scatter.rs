@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::Index;
@@ -18,10 +19,12 @@ use super::Gateway;
 use crate::catalog::NodeId;
 use crate::coordinator::view::View;
 use crate::metrics::Counter;
+use crate::replica::ReplicaHost;
+use crate::replica::doc_value_request::DocValueRequest;
 use crate::replica::pins::PinId;
 use crate::replica::read::{group_by_shard, restore_order};
 use crate::replica::read_request::{ReadReply, ReadRequest, ShardRead};
-use crate::rpc::{Alternative, create_reply_error};
+use crate::rpc::{Alternative, Request, create_reply_error};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(25);
 
@@ -291,10 +294,29 @@ impl Gateway {
             read,
         };
         // A later phase expects retained snapshots on the assigned node.
-        let Some(hedge_node_id) = assignment
-            .hedge_node_id
-            .filter(|_| !request.read.retains_snapshots())
-        else {
+        let may_hedge = !request.read.retains_snapshots();
+        if let Some(filter) = request.read.get_source_filter()
+            && !filter.doc_value_fields.is_empty()
+            && self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V3
+        {
+            let field_ids = filter.doc_value_fields.clone();
+            let call = self.call_replica(
+                assignment,
+                DocValueRequest { request, field_ids },
+                may_hedge,
+            );
+            return Box::pin(call).await.map(ReadReply::from);
+        }
+        self.call_replica(assignment, request, may_hedge).await
+    }
+
+    async fn call_replica<R: Request<Server = ReplicaHost> + Clone>(
+        &self,
+        assignment: &Assignment,
+        request: R,
+        may_hedge: bool,
+    ) -> Result<R::Reply> {
+        let Some(hedge_node_id) = assignment.hedge_node_id.filter(|_| may_hedge) else {
             return self
                 .replicas
                 .call_node(assignment.node_id, request, assignment.alternative)
@@ -362,7 +384,7 @@ impl Gateway {
                 .iter()
                 .flat_map(|(_, documents)| documents)
                 .flatten();
-            let used_bytes: usize = received.map(|document| document.source_json.len()).sum();
+            let used_bytes: usize = received.map(|document| document.get_payload_bytes()).sum();
             filter.check_size(used_bytes)?;
             let filter = SourceFilter {
                 limit_bytes: filter.limit_bytes.map(|limit| limit - used_bytes as u64),

@@ -209,7 +209,7 @@ impl Gateway {
         let source_sizes = documents
             .iter()
             .flatten()
-            .map(|document| document.source_json.len());
+            .map(|document| document.get_payload_bytes());
         source_filter.check_size(source_sizes.sum())?;
         assemble_response(merged, documents)
     }

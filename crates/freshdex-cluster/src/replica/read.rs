@@ -175,18 +175,8 @@ impl PinnedRead {
 
     /// A read's source limit is high only if it has many rows, or if an earlier attempt exceeded a lower one.
     fn expects_large_sources(&self) -> bool {
-        let filter = self.get_source_filter();
+        let filter = self.read.get_source_filter();
         filter.and_then(|filter| filter.limit_bytes) > Some(MAX_INLINE_SOURCE_BYTES)
-    }
-
-    fn get_source_filter(&self) -> Option<&SourceFilter> {
-        match &self.read {
-            ShardRead::Get { filter, .. } | ShardRead::Fetch { filter, .. } => Some(filter),
-            ShardRead::Rank { request, .. }
-            | ShardRead::LimitedRank { request, .. }
-            | ShardRead::Search { request, .. } => Some(&request.source_filter),
-            ShardRead::Statistics { .. } | ShardRead::Match { .. } => None,
-        }
     }
 
     fn may_read_disk(&self) -> bool {
@@ -197,7 +187,7 @@ impl PinnedRead {
     fn reads_vectors(&self) -> bool {
         let ranks_vectors = matches!(&self.read, ShardRead::Rank { request, .. } | ShardRead::Search { request, .. }
             if classify_request(request) >= QueryClass::Vector);
-        let source = self.snapshots.first().zip(self.get_source_filter());
+        let source = self.snapshots.first().zip(self.read.get_source_filter());
         ranks_vectors || source.is_some_and(|(snapshot, filter)| selects_vectors(snapshot, filter))
     }
 
@@ -264,6 +254,7 @@ impl PinnedRead {
         let cluster_version = self.host.endpoint.state.load().get_cluster_version();
         let budget = Budget::new(is_exceeded)
             .with_memory_limit(&reserve_memory)
+            .with_keyword_expansion_limit(cluster_version >= ClusterVersion::V3)
             .with_stable_frequencies(cluster_version >= ClusterVersion::V3);
         let budget = if is_last_attempt {
             budget
@@ -324,7 +315,7 @@ impl PinnedRead {
             let added_bytes: usize = documents
                 .iter()
                 .flatten()
-                .map(|document| document.source_json.len())
+                .map(|document| document.get_payload_bytes())
                 .sum();
             source_bytes.set(source_bytes.get() + added_bytes);
             filter.check_size(source_bytes.get()).map(|()| documents)

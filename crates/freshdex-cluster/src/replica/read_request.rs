@@ -145,6 +145,16 @@ impl ShardRead {
         }
     }
 
+    pub(crate) fn get_source_filter(&self) -> Option<&SourceFilter> {
+        match self {
+            Self::Get { filter, .. } | Self::Fetch { filter, .. } => Some(filter),
+            Self::Rank { request, .. }
+            | Self::LimitedRank { request, .. }
+            | Self::Search { request, .. } => Some(&request.source_filter),
+            Self::Statistics { .. } | Self::Match { .. } => None,
+        }
+    }
+
     pub(crate) fn retains_snapshots(&self) -> bool {
         matches!(self, Self::Rank { options, .. } | Self::LimitedRank { options, .. } if options.retains_snapshots)
     }

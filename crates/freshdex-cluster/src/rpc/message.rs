@@ -141,6 +141,8 @@ pub(crate) enum RequestKind {
     DiskProbe,
     /// From cluster version 3.
     TakeoverProbe,
+    /// From cluster version 3.
+    DocValues,
 }
 
 impl RequestKind {

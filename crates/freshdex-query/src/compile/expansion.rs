@@ -47,7 +47,12 @@ impl<'a> Compiler<'a> {
         let keyword_count: i64 = (similar.intervals.iter())
             .map(|(lower, upper)| upper - lower + 1)
             .sum();
-        if keyword_count <= query.max_expansions.into() {
+        // OpenSearch applies no `max_expansions` to a field with only doc values.
+        let is_indexed = get_field(self.context.snapshot, query.field_id)?.is_indexed;
+        if !is_indexed
+            || !budget.limits_keyword_expansions
+            || keyword_count <= query.max_expansions.into()
+        {
             return Ok(similar);
         }
         // The dictionary also has the keywords of replaced and deleted rows.

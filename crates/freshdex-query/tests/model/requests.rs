@@ -5,7 +5,7 @@ use std::cell::Cell;
 use freshdex_core::ErrorKind;
 use freshdex_core::aggregation::{Aggregation, AggregationKind, Histogram, Terms, TermsOrder};
 use freshdex_core::operation::OperationKind;
-use freshdex_core::query::{BoolQuery, Query};
+use freshdex_core::query::{BoolQuery, FuzzyQuery, Query};
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::value::Scalar;
 use freshdex_query::{
@@ -32,6 +32,27 @@ fn create_harness(documents: impl IntoIterator<Item = Value>) -> Harness {
     let mut harness = Harness::new(0, writes.len() as u32);
     harness.apply_writes(&writes);
     harness
+}
+
+#[test]
+fn max_expansions_of_a_keyword_applies_only_if_the_budget_enables_it() {
+    let harness = create_harness(["c0", "c1", "c2"].map(|category| json!({"category": category})));
+    let snapshot = harness.get_view(Role::Owner).snapshot;
+    let query = FuzzyQuery {
+        field_id: get_field_id("category"),
+        token: "c0".into(),
+        max_edits: 1,
+        prefix_length: 0,
+        max_expansions: 2,
+        has_transpositions: true,
+    };
+    let request = build_request(Query::Fuzzy(query), 10);
+    for (is_limited, expected_count) in [(true, 2), (false, 3)] {
+        let budget = &Budget::new(&|| false).with_keyword_expansion_limit(is_limited);
+        let result = search_shard(&snapshot, 0, &request, budget).unwrap();
+        let merged = merge_results(&request, vec![result], budget).unwrap();
+        assert_eq!(merged.hits.len(), expected_count);
+    }
 }
 
 #[test]
@@ -257,6 +278,7 @@ fn get_documents_applies_source_filter_to_mapped_and_unmapped_members() {
     let snapshot = create_harness([document]).get_view(Role::Owner).snapshot;
     let source_filter = SourceFilter {
         limit_bytes: None,
+        doc_value_fields: Vec::new(),
         is_disabled: false,
         includes: vec!["size".into(), "e*".into()],
         excludes: vec!["*.unit".into(), "embedding".into()],

@@ -2,6 +2,7 @@
 //!
 //! Timeouts only turn a hang into a failure; no test asserts a latency.
 
+mod added_fields;
 mod answers;
 mod cluster_state;
 mod damaged_store;
