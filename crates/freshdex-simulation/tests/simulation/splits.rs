@@ -310,7 +310,13 @@ fn lost_inherited_file_is_uploaded_again_or_named_in_the_status() {
             .first()
             .context("the children have inherited no file")?;
         cluster.store.remove_object(path);
-        sleep(70 * SECOND).await;
+        // A later compaction of runs, which no pause of merges stops, can make the file garbage.
+        for _ in 0..70 {
+            sleep(SECOND).await;
+            if list_parent_objects(workload, ObjectKind::TableFile).contains(path) {
+                break;
+            }
+        }
 
         let content = cluster
             .store
