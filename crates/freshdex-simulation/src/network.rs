@@ -34,6 +34,7 @@ pub enum LinkFault {
     /// The sender's messages share one queue, which drains at this many bytes per second.
     LimitBandwidth(f64),
     /// The `WRITE_MESSAGE_TYPES` of each link share an unbounded queue, which drains at this many bytes per second.
+    /// A selective fault queues its own message type instead.
     LimitWriteBandwidth(f64),
 }
 
@@ -375,8 +376,9 @@ impl Network for Endpoint {
                     delivery_time = delivery_time.max(*last_time);
                 }
                 LinkFault::LimitWriteBandwidth(bytes_per_second) => {
-                    if !get_message_type(&encoded)
-                        .is_ok_and(|name| WRITE_MESSAGE_TYPES.contains(&name))
+                    if rule.message_type.is_none()
+                        && !get_message_type(&encoded)
+                            .is_ok_and(|name| WRITE_MESSAGE_TYPES.contains(&name))
                     {
                         continue;
                     }

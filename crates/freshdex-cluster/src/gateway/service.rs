@@ -148,7 +148,8 @@ impl Gateway {
                 "the node is stopping",
             ))
         })?;
-        self.confirm_commit(index, preceding_request).await?;
+        self.confirm_commit(index, preceding_request, reply.send_time)
+            .await?;
         Ok(reply)
     }
 

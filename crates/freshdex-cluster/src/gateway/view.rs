@@ -37,10 +37,12 @@ impl Gateway {
     /// Fails unless `index` or its descendant existed after the start of a write that has committed.
     ///
     /// No seal fences the owners of a deleted index, and a replaced coordinator whose clock has stopped still publishes.
+    /// The wait counts toward the timeout of the write's outcome, which began at `send_time`.
     pub(super) async fn confirm_commit(
         &self,
         index: &Index,
         preceding_request: Time,
+        send_time: Time,
     ) -> Result<()> {
         // A pause of this node alone may have begun after the start of the write.
         let preceding_request = match self.coordinator.views.is_coordinator() {
@@ -63,7 +65,11 @@ impl Gateway {
                 false => Err(Error::index_not_found(&index.definition.name)),
             }
         };
-        let result = Box::pin(self.retry_while_unavailable(attempt)).await;
+        let timeout =
+            (self.config.write_timeout * 2).saturating_sub(self.runtime.get_elapsed(send_time));
+        let confirmation = Box::pin(self.retry_while_unavailable(attempt));
+        let result = self.runtime.run_with_timeout(timeout, confirmation).await;
+        let result = result.unwrap_or_else(|| Err(self.coordinator.explain_outage()));
         result.map_err(|error| {
             Error::new(
                 ErrorKind::OutcomeUnknown,

@@ -65,7 +65,7 @@ pub(crate) struct WriteDispatcher {
     batch_count: u64,
     /// Requests that the node received before it are refused unless they are committed.
     pause_refusal_time: Time,
-    /// Refused only at `pause_refusal_time`, because an immediate retry would be refused too.
+    /// Refused only at `pause_refusal_time` or the write timeout, because an immediate retry would be refused too.
     held_requests: Vec<WriteRequest>,
     catalog_confirmation: CatalogConfirmation,
     next_timeout_check_time: Time,
@@ -131,7 +131,11 @@ impl WriteDispatcher {
                     .insert_request(request),
             }
         }
-        if context.now >= self.pause_refusal_time {
+        // Each further pause postpones `pause_refusal_time`.
+        let is_overdue = self.held_requests.first().is_some_and(|request| {
+            context.get_elapsed(request.arrival_time) > context.config.write_timeout
+        });
+        if is_overdue || context.now >= self.pause_refusal_time {
             for request in self.held_requests.drain(..) {
                 request.fail_request(create_pause_error());
             }
@@ -685,6 +689,7 @@ impl BatchInFlight {
                 .collect();
             let reply = results.map(|results| WriteReply {
                 commit_timestamp,
+                send_time: self.send_time,
                 results,
             });
             drop(request.reply.send(

@@ -39,6 +39,8 @@ pub(crate) struct Restaging {
 
 pub(crate) struct WriteReply {
     pub commit_timestamp: Timestamp,
+    /// When the committed batch was sent to its owners.
+    pub send_time: Time,
     /// One list per element of the request's operations.
     pub results: Vec<Vec<OperationResult>>,
 }

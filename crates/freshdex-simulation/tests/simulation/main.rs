@@ -23,6 +23,7 @@ mod partial_partitions;
 mod protocol_rules;
 mod random_faults;
 mod reclamation;
+mod recovery_bounds;
 mod replica_limit;
 mod replication;
 mod search_phases;

@@ -1,0 +1,286 @@
+//! The time bounds of recoveries and of writes, on nodes with little spare bandwidth or CPU.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
+use freshdex_core::service::Index;
+use freshdex_simulation::catalog_changes::write_rows;
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
+use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::runner::run_simulation;
+use freshdex_simulation::store::{ObjectKind, StoreFault};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Fixture, SECOND, Topology, assert_seeds_pass, run_directed};
+
+const ROW_BYTES: usize = 20_000;
+const ROWS_PER_SECOND: u32 = 10;
+const LOAD_BYTES_PER_SECOND: f64 = ROW_BYTES as f64 * ROWS_PER_SECOND as f64;
+
+/// From the end of a fault until health is green.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+
+/// From the start of a fault until writes take at most [`HEALTHY_WRITE_LATENCY`] again.
+const REACTION_LIMIT: Duration = Duration::from_secs(5);
+
+/// Two PUTs of 80 ms, and the transfer of one row.
+const HEALTHY_WRITE_LATENCY: Duration = Duration::from_millis(300);
+
+/// An index of one shard, with the machines of its replicas.
+struct LoadedIndex {
+    index: Index,
+    owner: usize,
+    standby: usize,
+}
+
+impl LoadedIndex {
+    async fn create(cluster: &Cluster) -> Result<Self> {
+        cluster.wait_until_green().await?;
+        let creation = cluster.choose_gateway().await.call_node(|node| async move {
+            let body = br#"{"settings":{"number_of_shards":1,"number_of_replicas":1},"mappings":{"dynamic":false}}"#;
+            node.create_index(parse_index_definition("large", body)?).await
+        });
+        let index = creation.await.context("the gateway was killed")??;
+        let shard = &cluster.wait_until_green().await?.shards[0];
+        let owner = shard.owner.as_ref().context("a green shard has no owner")?;
+        Ok(Self {
+            index,
+            owner: owner.parse()?,
+            standby: shard.standbys[0].parse()?,
+        })
+    }
+
+    /// Writes [`LOAD_BYTES_PER_SECOND`] for `duration` in an open loop. Returns each write's start offset and latency.
+    async fn send_load(
+        &self,
+        gateway: &NodeHandle,
+        duration: Duration,
+    ) -> Result<Vec<(Duration, Duration)>> {
+        let start_time = Instant::now();
+        let mut calls = Vec::new();
+        while start_time.elapsed() < duration {
+            let (index, key) = (self.index.clone(), (calls.len() % 16).to_string());
+            let offset = start_time.elapsed();
+            calls.push(gateway.call_node(move |node| async move {
+                let source = serde_json::json!({"html": "x".repeat(ROW_BYTES)});
+                write_rows(&node, &index, OperationKind::Index, &[&key], &source).await?;
+                Ok((offset, start_time.elapsed() - offset))
+            }));
+            sleep(SECOND / ROWS_PER_SECOND).await;
+        }
+        let results = join_all(calls).await.into_iter();
+        results
+            .map(|result| result.context("the gateway was killed")?)
+            .collect()
+    }
+}
+
+/// Returns the longest result of `scenario` in 4 seeds, with the default periods of flushes and standby replacements.
+fn measure_max_duration(
+    node_count: usize,
+    scenario: impl AsyncFn(&Cluster, LoadedIndex) -> Result<Duration> + Sync,
+) -> Duration {
+    let defaults = NodeConfig::default();
+    let config = NodeConfig {
+        freeze_interval: defaults.freeze_interval,
+        standby_replacement_delay: defaults.standby_replacement_delay,
+        ..create_node_config()
+    };
+    let durations = Mutex::new(Vec::new());
+    assert_seeds_pass(4, |seed| {
+        let duration = run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, config.clone(), node_count);
+            scenario(&cluster, LoadedIndex::create(&cluster).await?).await
+        })?;
+        println!("seed {seed}: {duration:?}");
+        durations.lock().push(duration);
+        Ok(())
+    });
+    durations.into_inner().into_iter().max().unwrap()
+}
+
+/// Returns the time until health is green after a pause of 25 s of a standby, whose link carries `bandwidth_factor`
+/// times its stream. The load ends 73 s after the pause.
+fn measure_standby_recovery(node_count: usize, bandwidth_factor: f64) -> Duration {
+    measure_max_duration(node_count, async |cluster, index| {
+        let (machines, load_duration) = (cluster.list_machines(), 100 * SECOND);
+        let limit = LinkFault::LimitWriteBandwidth(LOAD_BYTES_PER_SECOND * bandwidth_factor);
+        cluster.network.add_selective_fault(
+            &machines,
+            &machines,
+            Some("Replication"),
+            limit,
+            2 * load_duration,
+        );
+        let [owner, standby] =
+            [index.owner, index.standby].map(|machine| cluster.find_node(machine).unwrap());
+        let measure_recovery = async {
+            sleep(2 * SECOND).await;
+            standby.process.pause_process(25 * SECOND);
+            sleep(25 * SECOND).await;
+            let start_time = Instant::now();
+            while cluster.wait_until_green().await.is_err() {}
+            start_time.elapsed()
+        };
+        let (writes, duration) =
+            futures::join!(index.send_load(&owner, load_duration), measure_recovery);
+        writes.map(|_| duration)
+    })
+}
+
+#[test]
+fn paused_standby_catches_up_within_a_minute_at_one_and_a_half_times_its_stream() {
+    let duration = measure_standby_recovery(2, 1.5);
+    assert!(duration <= RECOVERY_LIMIT, "green after {duration:?}");
+}
+
+#[test]
+fn idle_node_replaces_a_paused_standby_within_a_minute_on_a_nearly_full_link() {
+    let duration = measure_standby_recovery(3, 1.15);
+    assert!(duration <= RECOVERY_LIMIT, "green after {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a standby on a nearly full link")]
+fn known_issue_standby_on_a_nearly_full_link_needs_over_a_minute_to_catch_up() {
+    let duration = measure_standby_recovery(2, 1.15);
+    assert!(
+        duration <= RECOVERY_LIMIT,
+        "known issue: a standby on a nearly full link catches up after {duration:?}"
+    );
+}
+
+/// Returns when the last slow write starts after the owner has lost its route to the store. The gateway's links carry
+/// `bandwidth_factor` times its writes.
+fn measure_slow_period(bandwidth_factor: f64) -> Duration {
+    measure_max_duration(4, async |cluster, index| {
+        let (machines, owner) = (cluster.list_machines(), index.owner);
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| ![owner, index.standby].contains(&node.process.machine))
+            .context("every node has a replica")?;
+        let limit = LinkFault::LimitWriteBandwidth(LOAD_BYTES_PER_SECOND * bandwidth_factor);
+        cluster
+            .network
+            .add_fault(&machines, &machines, limit, 60 * SECOND);
+        for (_, latency) in index.send_load(&gateway, 5 * SECOND).await? {
+            ensure!(
+                latency <= HEALTHY_WRITE_LATENCY,
+                "a write took {latency:?} before the fault"
+            );
+        }
+        cluster.store.add_rule(25 * SECOND, move |request| {
+            (request.machine == owner).then_some(StoreFault::Discard)
+        });
+        let writes = index.send_load(&gateway, 30 * SECOND).await?;
+        let last_slow_write = writes
+            .iter()
+            .rfind(|(_, latency)| *latency > HEALTHY_WRITE_LATENCY);
+        Ok(last_slow_write.context("the fault delayed no write")?.0)
+    })
+}
+
+#[test]
+fn owner_without_a_store_route_stops_delaying_writes_at_half_load() {
+    let duration = measure_slow_period(2.0);
+    assert!(
+        duration < REACTION_LIMIT,
+        "writes are slow for {duration:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backlog of a failover")]
+fn known_issue_backlog_of_a_failover_delays_writes_on_a_nearly_full_link() {
+    let duration = measure_slow_period(1.15);
+    assert!(
+        duration < REACTION_LIMIT,
+        "known issue: the backlog of a failover delays writes for {duration:?}"
+    );
+}
+
+const TOPOLOGY: Topology = Topology {
+    node_count: 3,
+    shard_count: 3,
+    standby_count: 1,
+};
+
+impl Fixture {
+    /// Checks that every write has got a result or an error within `limit`.
+    fn check_response_times(&self, limit: Duration) -> Result<()> {
+        for call in self.workload.history.lock().summarize_writes() {
+            ensure!(
+                call.latency <= limit,
+                "a write exceeded {limit:?}: {call:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes through each of `nodes` for 60 s, while each runs for only 1/40 of the duration of its last pause.
+    async fn write_between_pauses(&self, nodes: &[NodeHandle], pause_ms: std::ops::Range<u64>) {
+        let end_time = Instant::now() + 60 * SECOND;
+        let run_node = async |node: &NodeHandle| {
+            while Instant::now() < end_time {
+                let pause = self.workload.cluster.random.draw_duration(pause_ms.clone());
+                node.process.pause_process(pause);
+                drop(self.workload.send_write(node));
+                sleep(pause + pause / 40).await;
+            }
+        };
+        join_all(nodes.iter().map(run_node)).await;
+        sleep(40 * SECOND).await;
+    }
+}
+
+#[test]
+fn repeatedly_paused_gateway_refuses_writes_within_the_write_timeout() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        fixture
+            .write_between_pauses(&[fixture.choose_other_node()], 1200..1500)
+            .await;
+        // One pause precedes the receipt, and one the response.
+        fixture.check_response_times(10 * SECOND + 2 * Duration::from_millis(1700))
+    });
+}
+
+#[test]
+fn cluster_without_spare_cpu_answers_writes_within_their_timeouts() {
+    run_directed(12, TOPOLOGY, async |fixture| {
+        let max_pause_ms = [400, 900, 1500, 3000][fixture.seed as usize % 4];
+        let nodes = fixture.workload.cluster.list_gateways();
+        fixture.write_between_pauses(&nodes, 50..max_pause_ms).await;
+        // 10 s in the queue and 20 s for the outcome, between two pauses.
+        fixture.check_response_times(30 * SECOND + 2 * Duration::from_millis(max_pause_ms))
+    });
+}
+
+#[test]
+fn confirmation_of_a_late_commit_ends_within_the_outcome_timeout() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| !node.is_coordinator())
+            .context("every node is the coordinator")?;
+        fixture.block_messages(
+            &[gateway.process.machine],
+            &cluster.list_machines(),
+            "ViewRequest",
+            40 * SECOND,
+        );
+        cluster.store.add_rule(17 * SECOND, |request| {
+            (request.object_kind == ObjectKind::Segment).then_some(StoreFault::Hold)
+        });
+        ensure!(
+            !fixture.workload.send_write(&gateway).await,
+            "the write was confirmed without a view"
+        );
+        sleep(30 * SECOND).await;
+        // The gateway's clock can be 2.3% slow.
+        fixture.check_response_times(21 * SECOND)
+    });
+}
