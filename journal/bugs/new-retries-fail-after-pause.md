@@ -6,7 +6,7 @@
 
 **Fix.** The node sends those refusals at the end of the period, so the next attempt is accepted.
 
-**Not fixable in the server.** pgsync also exits after four 503s in a store outage (one of 80 s, and not one of 45 s). It lost nothing after a restart, and docs/connectors.md now asks for a supervisor.
+**Not fixable in the server.** pgsync also exits after four 503s in a store outage (one of 80 s, and not one of 45 s), or after a second pause, when its node is unhealthy and deliberately sends clients to the others. It lost nothing after a restart, and docs/connectors.md now asks for a supervisor.
 
 **Test.** `immediate_retries_of_a_write_outlast_the_refusals_after_a_pause` failed before the fix.
 

@@ -60,6 +60,9 @@ pub struct SegmentUpload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UploadOutcome {
     Stored,
+    /// An attempt without a reply has stored the segment. Some stores finish such an attempt over a seal, so it is
+    /// durable only if no later epoch has been claimed.
+    ReadBack,
     /// A later owner has sealed the epoch. The writer must be discarded.
     Fenced,
 }
@@ -69,11 +72,16 @@ impl SegmentUpload {
         let store = store.with_class(RequestClass::Log);
         let outcome = match self.is_duplicated {
             true => store.create_object_twice(&self.path, self.content).await,
-            false => store.put_object_if(&self.path, self.content, None).await,
+            false => {
+                store
+                    .put_and_read_back(&self.path, self.content, None)
+                    .await
+            }
         };
         match outcome {
-            PutOutcome::Written(_) => UploadOutcome::Stored,
-            PutOutcome::Conflict(_) => UploadOutcome::Fenced,
+            (PutOutcome::Written(_), false) => UploadOutcome::Stored,
+            (PutOutcome::Written(_), true) => UploadOutcome::ReadBack,
+            (PutOutcome::Conflict(_), _) => UploadOutcome::Fenced,
         }
     }
 }

@@ -132,10 +132,10 @@ async fn former_owner_stays_fenced_after_garbage_collection() {
 #[tokio::test(start_paused = true)]
 async fn upload_recognizes_its_own_earlier_attempt() {
     let store = create_store();
-    for _attempt in 0..2 {
+    for expected in [UploadOutcome::Stored, UploadOutcome::ReadBack] {
         let segment =
             close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["a"]).remove(0);
-        assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Stored);
+        assert_eq!(segment.upload_segment(&store).await, expected);
     }
 }
 
@@ -144,9 +144,9 @@ async fn duplicated_upload_is_stored_once_and_fenced_by_a_seal() {
     let store = create_store();
     let create_writer = || WalWriter::new("wal".into(), 1, INTERVAL).with_duplicate_puts(true);
     // In the second attempt, the store refuses both copies.
-    for _attempt in 0..2 {
+    for expected in [UploadOutcome::Stored, UploadOutcome::ReadBack] {
         let segment = close_segments(&mut create_writer(), &["a"]).remove(0);
-        assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Stored);
+        assert_eq!(segment.upload_segment(&store).await, expected);
     }
     assert_eq!(replay_log(&store, 2).await, ["a"]);
     let segment = close_segments(&mut create_writer(), &["a", "b"]).remove(1);

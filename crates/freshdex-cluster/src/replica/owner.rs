@@ -7,9 +7,10 @@ use std::time::Duration;
 use freshdex_core::Timestamp;
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_shard::ShardStatistics;
-use freshdex_wal::{LogPosition, UploadOutcome};
+use freshdex_wal::{LogPosition, SegmentUpload, Store, UploadOutcome};
 
 use super::engine::{ApplyProgress, Engine};
+use super::storage::manifest::{Manifest, get_manifest_path};
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::ShardKey;
@@ -30,6 +31,20 @@ const MAX_UNLIMITED_FREEZE_INTERVAL: Duration = Duration::from_mins(5);
 /// An upload that takes longer ends the epoch. The store may never accept the segment, and a seal in its place aborts
 /// its batches, whose requests have timed out, and lets later ones commit.
 const SEGMENT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns whether `segment` is durable. Otherwise a later owner has claimed the shard, and decides that.
+async fn store_segment(store: &Store, key: ShardKey, segment: SegmentUpload) -> bool {
+    let epoch = segment.position.epoch;
+    match segment.upload_segment(store).await {
+        UploadOutcome::Stored => true,
+        UploadOutcome::Fenced => false,
+        // Nobody can claim a missing or corrupt manifest.
+        UploadOutcome::ReadBack => {
+            let manifest = store.get_record::<Manifest>(&get_manifest_path(key)).await;
+            !matches!(manifest, Ok(Some(manifest)) if manifest.value.epoch > epoch)
+        }
+    }
+}
 
 pub(super) struct Owner {
     pub participant: ShardParticipant,
@@ -122,15 +137,15 @@ impl Owner {
             let position = segment.position;
             let events = self.events.clone();
             let upload = context.runtime.spawn(Executor::Control, async move {
-                let upload = segment.upload_segment(&events.host.control_store);
+                let upload = store_segment(&events.host.control_store, events.key, segment);
                 let runtime = &events.host.runtime;
                 let outcome = runtime.run_with_timeout(SEGMENT_UPLOAD_TIMEOUT, upload).await;
                 if outcome.is_none() {
                     tracing::warn!(shard = ?events.key, ?position, "WAL segment was not stored within {SEGMENT_UPLOAD_TIMEOUT:?}; ending the epoch");
                 }
                 events.send_event(match outcome {
-                    Some(UploadOutcome::Stored) => ReplicaEvent::Uploaded(position),
-                    Some(UploadOutcome::Fenced) | None => ReplicaEvent::Fenced,
+                    Some(true) => ReplicaEvent::Uploaded(position),
+                    Some(false) | None => ReplicaEvent::Fenced,
                 });
             });
             self.uploads.insert(position, upload);

@@ -306,11 +306,21 @@ impl Store {
         content: Bytes,
         expected: Option<&UpdateVersion>,
     ) -> PutOutcome<Bytes> {
+        self.put_and_read_back(path, content, expected).await.0
+    }
+
+    /// Like [`Self::put_object_if`], and also returns whether the outcome is from a read after a conflict.
+    pub(crate) async fn put_and_read_back(
+        &self,
+        path: &str,
+        content: Bytes,
+        expected: Option<&UpdateVersion>,
+    ) -> (PutOutcome<Bytes>, bool) {
         let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
         let attempt = || async {
             match self.send_put(path, &content, mode.clone()).await? {
-                Some(version) => Ok(PutOutcome::Written(version)),
-                None => self.resolve_conflict(path, &content, expected).await,
+                Some(version) => Ok((PutOutcome::Written(version), false)),
+                None => Ok((self.resolve_conflict(path, &content, expected).await?, true)),
             }
         };
         self.run_put(path, content.len(), attempt).await
@@ -383,12 +393,12 @@ impl Store {
         }
     }
 
-    /// Like [`Self::put_object_if`] for an absent object, but starts with two PUTs at once, of which one may be slow.
+    /// Like [`Self::put_and_read_back`] for an absent object, but starts with two PUTs at once, of which one may be slow.
     pub(crate) async fn create_object_twice(
         &self,
         path: &str,
         content: Bytes,
-    ) -> PutOutcome<Bytes> {
+    ) -> (PutOutcome<Bytes>, bool) {
         let send_copy = || {
             let (sender, receiver) = oneshot::channel();
             // A task of its own lets the slower copy finish, because cancelling a request closes its connection.
@@ -408,8 +418,8 @@ impl Store {
             .await
             .flatten()
         {
-            Some(version) => PutOutcome::Written(version),
-            None => self.put_object_if(path, content, None).await,
+            Some((version, is_read_back)) => (PutOutcome::Written(version), is_read_back),
+            None => self.put_and_read_back(path, content, None).await,
         }
     }
 
@@ -418,7 +428,7 @@ impl Store {
         self,
         path: String,
         content: Bytes,
-        sender: oneshot::Sender<UpdateVersion>,
+        sender: oneshot::Sender<(UpdateVersion, bool)>,
     ) -> Option<()> {
         let _permit = self.limits.acquire_permit(self.class, &path).await;
         let start_time = self.runtime.get_time();
@@ -428,13 +438,14 @@ impl Store {
         self.record_answer();
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         // The copy that created the object can be the slow one.
-        if version.is_none() && !sender.is_canceled() {
+        let is_read_back = version.is_none();
+        if is_read_back && !sender.is_canceled() {
             let timeout = self.get_schedule(content.len()).hedge_delay;
             let read = self.runtime.run_with_timeout(timeout, self.send_get(&path));
             let current = read.await?.ok()??;
             version = (current.value == content).then_some(current.version);
         }
-        sender.send(version?).ok()
+        sender.send((version?, is_read_back)).ok()
     }
 
     /// Reads and decodes a record.

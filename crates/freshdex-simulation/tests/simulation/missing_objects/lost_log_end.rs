@@ -618,3 +618,40 @@ fn concurrent_segments_that_are_put_back_over_all_seals_are_reported() {
         Ok(())
     });
 }
+
+#[test]
+fn former_owner_acknowledges_no_segment_that_has_overwritten_its_seal() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    run_without_flushes(8, topology, async |fixture| {
+        let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
+        sleep(SECOND).await;
+        let remaining_objects = cluster.store.list_objects();
+        let mut first_fault = Some(StoreFault::LoseReply);
+        cluster.store.add_rule(4 * SECOND, move |request| {
+            (request.machine == owner && request.object_kind == ObjectKind::Segment)
+                .then(|| first_fault.take().unwrap_or(StoreFault::Fail))
+        });
+        cluster.store.add_rule(7 * SECOND, move |request| {
+            (request.machine == owner && request.object_kind == ObjectKind::Lease)
+                .then_some(StoreFault::Fail)
+        });
+        (cluster.network).add_partition(
+            &[owner],
+            &fixture.other_machines,
+            LinkFault::Lose(1.0),
+            7 * SECOND,
+        );
+        let write = fixture.workload.send_write(&fixture.owner);
+        sleep(SECOND / 4).await;
+        let aborted_segments = fixture.remove_new_segments(&remaining_objects);
+        ensure!(aborted_segments.len() == 1, "incomplete schedule: no PUT");
+        sleep(3 * SECOND).await;
+        fixture.put_objects(aborted_segments);
+        write.await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
