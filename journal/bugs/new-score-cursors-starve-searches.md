@@ -22,8 +22,8 @@ pinned at cluster version 3 are now exact too (`pinned_snapshot_has_the_scores_o
 **Tests.** `repeated_exact_count_reads_only_the_new_removals`, `first_search_of_a_file_has_the_exact_token_count_within_its_time_slice`,
 `exact_statistics_equal_those_of_the_live_texts_in_any_order_of_snapshots` and `snapshot_before_the_initial_marks_does_not_share_cached_counts`.
 
-**Cost.** Opening a file with a text of over 40 tokens reads all its postings, also at a restart and in each child of a split. It keeps 4 bytes per
-live entry. Each later removal takes 20 bytes until a merge, and the cache at most 1/128 of the file. No format changes.
+**Cost.** Opening a file with a text of over 40 tokens reads all its postings, also at a restart, but [once per node](new-split-stalls-with-long-texts.md). It keeps 4 bytes per
+entry. Each later removal takes 20 bytes until a merge, and the cache at most 1/128 of the file. No format changes.
 
 **Measurement.** Three runs of 30 s per release build on an otherwise idle 32-core machine, with two loads at once on separate nodes. One is the reference
 workload (one node, 250,000 writes/s). The other has 2 cores, 400,000 texts of 60-200 tokens, 8,000 replacements/s and 3,000 sorted and 3,000 other searches.

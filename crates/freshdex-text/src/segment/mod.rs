@@ -12,7 +12,7 @@ mod summary;
 mod writer;
 
 use std::borrow::Cow;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use dictionary::{Dictionary, compute_dictionary_size_bytes};
@@ -40,7 +40,7 @@ pub struct TextSegment {
     bytes: Bytes,
     footer: Footer,
     summary: OnceLock<EntrySummary>,
-    lengths: OnceLock<EntryLengths>,
+    lengths: OnceLock<Arc<EntryLengths>>,
     pub(crate) removal_log: RemovalLog,
     live_counts: LiveCountCache,
     verifier: BlockVerifier,
