@@ -46,6 +46,9 @@ const MAX_QUERY_POOL_MERGE_BYTES: usize = 4 << 20;
 /// The other nodes of a phase may together send this fraction of a search's memory limit before it is reserved.
 const UNRESERVED_REPLY_DIVISOR: u64 = 8;
 
+/// The memory of a hit in the fetch phase, without its source and sort values: its key and the copies of its `Document`.
+const FETCHED_HIT_BYTES: u64 = 1 << 10;
+
 /// Parallel lists with one element per shard.
 #[derive(Default)]
 struct RankedShards {
@@ -193,6 +196,7 @@ impl Gateway {
         }
 
         let (merged, mut documents) = self.merge_shards(request, ranked).await?;
+        let _fetch_memory = self.reserve_fetch_memory(&merged.hits)?;
         let fetched_shard_ids = self
             .fetch_missing_documents(plan, source_filter, &merged.hits, &mut documents)
             .await?;
@@ -212,6 +216,15 @@ impl Gateway {
             .map(|document| document.get_payload_bytes());
         source_filter.check_size(source_sizes.sum())?;
         assemble_response(merged, documents)
+    }
+
+    /// Reserves at most half of a search's limit, so that the estimate alone refuses no search on an idle node.
+    fn reserve_fetch_memory(&self, hits: &[RankedRow]) -> Result<MemoryQuota> {
+        let estimate_hit = |hit: &RankedRow| hit.estimate_memory_bytes() as u64 + FETCHED_HIT_BYTES;
+        let size_bytes: u64 = hits.iter().map(estimate_hit).sum();
+        let mut quota = MemoryQuota::new(&self.replicas.search_memory);
+        quota.reserve_bytes(size_bytes.min(quota.get_limit_bytes() / 2))?;
+        Ok(quota)
     }
 
     /// Merges on the threads on which a query of the same cost would run.

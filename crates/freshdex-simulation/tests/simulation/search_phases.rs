@@ -1,18 +1,42 @@
 //! Searches with several phases, which all have to read the same snapshot.
 
 use anyhow::{Context, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::ErrorKind;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::search::SearchRequest;
+use freshdex_simulation::catalog_changes::encode_rows;
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::network::LinkFault;
+use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::{SECOND, Topology, run_directed};
+use crate::{SECOND, Topology, run_directed, run_directed_with_config};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 3,
     shard_count: 3,
     standby_count: 1,
 };
+
+fn create_request(query: Query, limit: u32) -> SearchRequest {
+    SearchRequest {
+        query,
+        offset: 0,
+        limit,
+        sort: Vec::new(),
+        search_after: None,
+        statistics: Default::default(),
+        post_filter: None,
+        collapse_field: None,
+        count_limit: u64::MAX,
+        source_filter: Default::default(),
+        aggregations: Vec::new(),
+    }
+}
 
 #[test]
 fn knn_clauses_that_outlast_the_snapshot_retention_match_the_same_rows() {
@@ -37,22 +61,11 @@ fn knn_clauses_that_outlast_the_snapshot_retention_match_the_same_rows() {
                 neighbor_count: 2,
                 filter: None,
             };
-            let request = SearchRequest {
-                query: Query::Bool(BoolQuery {
-                    should: vec![clause; 1000],
-                    ..BoolQuery::default()
-                }),
-                offset: 0,
-                limit: 10,
-                sort: Vec::new(),
-                search_after: None,
-                statistics: Default::default(),
-                post_filter: None,
-                collapse_field: None,
-                count_limit: u64::MAX,
-                source_filter: Default::default(),
-                aggregations: Vec::new(),
-            };
+            let query = Query::Bool(BoolQuery {
+                should: vec![clause; 1000],
+                ..BoolQuery::default()
+            });
+            let request = create_request(query, 10);
             node.search(index, request).await
         });
         let response = search.await.context("the node stopped")??;
@@ -66,5 +79,44 @@ fn knn_clauses_that_outlast_the_snapshot_retention_match_the_same_rows() {
             "{response:?}"
         );
         Ok(())
+    });
+}
+
+#[test]
+fn fetch_phase_reserves_memory_for_the_actual_hits() {
+    const SEARCH_COUNT: usize = 20;
+    let config = NodeConfig {
+        max_search_state_bytes: 8 << 20,
+        ..create_node_config()
+    };
+    run_directed_with_config(1, TOPOLOGY, &config, async |fixture| {
+        let scenario = fixture.owner.call_node(|node| async move {
+            let body = br#"{"settings":{"number_of_shards":3,"number_of_replicas":0}}"#;
+            node.create_index(parse_index_definition("shop", body)?)
+                .await?;
+            let index = &node.find_index("shop").await?;
+            let run_search = || node.search(index, create_request(Query::MatchAll, 10_000));
+            for (row_count, expects_refusals) in [(100, false), (1500, true)] {
+                let keys = Vec::from_iter((0..row_count).map(|number| number.to_string()));
+                let keys = Vec::from_iter(keys.iter().map(String::as_str));
+                let shards = encode_rows(index, OperationKind::Index, &keys, &json!({}))?;
+                node.write_client_batch(index, shards, Default::default())
+                    .await?;
+                let mut refusal_count = 0;
+                for result in join_all((0..SEARCH_COUNT).map(|_| run_search())).await {
+                    match result {
+                        Err(error) if error.kind == ErrorKind::Overloaded => refusal_count += 1,
+                        result => ensure!(result?.hits.len() == row_count),
+                    }
+                }
+                ensure!(
+                    (refusal_count > 0) == expects_refusals && refusal_count < SEARCH_COUNT,
+                    "{refusal_count} searches with {row_count} hits were refused"
+                );
+                ensure!(run_search().await?.hits.len() == row_count);
+            }
+            Ok(())
+        });
+        scenario.await.context("the node stopped")?
     });
 }
