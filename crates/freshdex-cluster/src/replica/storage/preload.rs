@@ -11,7 +11,7 @@ use freshdex_core::service::Index;
 use freshdex_runtime::{Executor, Pool, Runtime, TaskHandle};
 use freshdex_shard::{FileReference, PreloadedShard, TableManifest};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::files::ShardFiles;
 use super::inherited::InheritedDownloads;
@@ -30,13 +30,32 @@ const MAX_CONCURRENT_LOAD_COUNT: usize = 8;
 const MAX_PERMITS_PER_LOAD: u64 = 8;
 const BYTES_PER_PERMIT: u64 = 128 << 10;
 
-struct LoadPermits(Semaphore);
+struct LoadPermits {
+    background: Semaphore,
+    /// A takeover must not wait for loads of a lower priority.
+    urgent: Semaphore,
+}
 
 impl Default for LoadPermits {
     fn default() -> Self {
-        Self(Semaphore::new(
-            MAX_CONCURRENT_LOAD_COUNT * MAX_PERMITS_PER_LOAD as usize,
-        ))
+        let permit_count = MAX_CONCURRENT_LOAD_COUNT * MAX_PERMITS_PER_LOAD as usize;
+        Self {
+            background: Semaphore::new(permit_count),
+            urgent: Semaphore::new(permit_count),
+        }
+    }
+}
+
+impl LoadPermits {
+    /// Waits until a table with files of `size_bytes` may be loaded on `pool`.
+    async fn acquire_permits(&self, pool: Pool, size_bytes: u64) -> SemaphorePermit<'_> {
+        let semaphore = match pool {
+            Pool::Merge => &self.background,
+            _ => &self.urgent,
+        };
+        let permit_count = (size_bytes / BYTES_PER_PERMIT).min(MAX_PERMITS_PER_LOAD) as u32;
+        let result = semaphore.acquire_many(permit_count).await;
+        result.expect("the semaphore is never closed")
     }
 }
 
@@ -69,18 +88,8 @@ impl Preload {
             }
         }
         let size_bytes: u64 = manifest.list_files().map(|file| file.size_bytes).sum();
-        let permit_count = (size_bytes / BYTES_PER_PERMIT).min(MAX_PERMITS_PER_LOAD) as u32;
-        // A takeover must not wait for loads of a lower priority.
-        let _permit = match pool {
-            Pool::Merge => Some(
-                host.preloads
-                    .load_permits
-                    .0
-                    .acquire_many(permit_count)
-                    .await,
-            ),
-            _ => None,
-        };
+        let load_permits = &host.preloads.load_permits;
+        let _permit = load_permits.acquire_permits(pool, size_bytes).await;
         load_shard(host, index, files, manifest.clone(), pool).await
     }
 
@@ -208,5 +217,28 @@ async fn follow_parent(
         } else if loaded_revision.replace(parent.revision).is_some() {
             *state.outcome.lock() = Some(Ok(()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn preloads_and_takeovers_have_separate_concurrency_limits() {
+        let permits = LoadPermits::default();
+        let start_load =
+            |pool, size_bytes| permits.acquire_permits(pool, size_bytes).now_or_never();
+        let loads = [Pool::Merge, Pool::UrgentFlush]
+            .map(|pool| Vec::from_iter((0..512).filter_map(|_| start_load(pool, 10 << 20))));
+        assert_eq!(
+            loads.each_ref().map(Vec::len),
+            [MAX_CONCURRENT_LOAD_COUNT; 2]
+        );
+        assert!(start_load(Pool::UrgentFlush, 1 << 10).is_some());
+        drop(loads);
+        assert!(start_load(Pool::UrgentFlush, 10 << 20).is_some());
     }
 }
