@@ -17,3 +17,6 @@ The footer does not show it, and the reader's batch size is fixed. Import now de
 The tester's two files now take 84 and 68 MiB. `check_strings_without_dictionary` took 1,071 MiB before.
 
 **Its cost.** `--print-mapping` of 10 million short strings took 1.6-1.7 s of CPU instead of 1.1-1.2 s, in two runs of the development profile on a loaded machine.
+
+**Third fix.** The fields tester found that long strings of control characters took up to 3.4 GiB. JSON escapes multiply them by 6, and only the number of chunks bounded the encoders.
+Those now hold at most 48 MiB of input, or one larger chunk. `check_escaped_strings` took 2,486 MiB before, and 723 MiB afterward. Large chunks use fewer threads; that cost was not measured.

@@ -14,11 +14,11 @@ import pyarrow.parquet as pq
 MAX_MEMORY_BYTES = 512 << 20
 
 
-def check_command(command: list[str]) -> None:
+def check_command(command: list[str], limit_bytes: int = MAX_MEMORY_BYTES) -> None:
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         _, status, usage = os.wait4(process.pid, 0)
     assert status == 0, f"{command} ended with status {status}"
-    assert usage.ru_maxrss << 10 < MAX_MEMORY_BYTES, f"{command[1]} used {usage.ru_maxrss >> 10} MiB"
+    assert usage.ru_maxrss << 10 < limit_bytes, f"{command[1]} used {usage.ru_maxrss >> 10} MiB"
 
 
 def send_request(method: str, url: str, body: str = "") -> None:
@@ -39,6 +39,15 @@ def check_strings_without_dictionary(binary: str, path: Path) -> None:
         table = pa.table({"description": pa.chunked_array(chunks)})
         pq.write_table(table, path, compression="zstd", use_dictionary=False, column_encoding=encoding)
         check_command([binary, "import", "--print-mapping", "repeated", str(path)])
+
+
+def check_escaped_strings(binary: str, url: str, path: Path) -> None:
+    """The index refuses every row, so the node stores nothing."""
+    send_request("PUT", f"{url}/escaped", json.dumps({"mappings": {"dynamic": "strict"}}))
+    table = pa.table({"description": pa.chunked_array([pa.array(["\x01" * (1 << 20)])] * 256)})
+    pq.write_table(table, path, use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY", data_page_size=64 << 20)
+    check_command([binary, "import", "--url", url, "--max-errors", "256", "escaped", str(path)], 3 * MAX_MEMORY_BYTES)
+    send_request("DELETE", f"{url}/escaped")
 
 
 def check_sparse_fields(binary: str, url: str, path: Path) -> None:
@@ -63,6 +72,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         check_repeated_strings(options.binary, Path(directory, "repeated.parquet"))
         check_strings_without_dictionary(options.binary, Path(directory, "long.parquet"))
+        check_escaped_strings(options.binary, options.url, Path(directory, "escaped.parquet"))
         check_sparse_fields(options.binary, options.url, Path(directory, "sparse.parquet"))
 
 

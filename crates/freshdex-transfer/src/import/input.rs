@@ -44,6 +44,15 @@ pub enum Rows {
     Deletes(Vec<u8>),
 }
 
+impl Rows {
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Batch(batch) => batch.get_array_memory_size(),
+            Self::Lines(lines) | Self::Deletes(lines) => lines.len(),
+        }
+    }
+}
+
 /// Consecutive rows of one file.
 pub struct Chunk {
     pub file: Arc<InputFile>,

@@ -25,6 +25,7 @@ use freshdex_core::json::{JsonValue, decode_text};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reqwest::{Method, StatusCode};
 use serde_json::value::RawValue;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -42,6 +43,8 @@ use crate::progress::{create_progress_bar, format_row_rate};
 /// The encoded rows that may be queued or in flight, per connection: one request and the next.
 const PENDING_BYTES_PER_CONNECTION: usize = 4 << 20;
 const MAX_DECODER_COUNT: usize = 16;
+/// Bounds the input of the chunks that are encoded and not yet queued. JSON escapes can multiply it by 6.
+const MAX_ENCODING_BYTES: usize = 48 << 20;
 
 /// The arguments of `freshdex import`.
 #[derive(clap::Args)]
@@ -380,6 +383,7 @@ async fn fill_queues(
     let pending_bytes = Arc::new(Semaphore::new(limit_bytes));
     let partition_count = queues.len();
     let schema = sender.schema.clone();
+    let encoding_bytes = Arc::new(Semaphore::new(MAX_ENCODING_BYTES));
     let list_jobs = move |Source {
                               file,
                               id_field,
@@ -392,6 +396,7 @@ async fn fill_queues(
             original_schema,
         };
         let schema = schema.clone();
+        let encoding_bytes = encoding_bytes.clone();
         let deletes = restores_versions.then(|| file.read_deletes());
         deletes
             .into_iter()
@@ -401,11 +406,22 @@ async fn fill_queues(
                 let id_field = id_field.clone();
                 let schema = schema.clone();
                 let options = options.clone();
-                move || encode_chunk(&chunk?, id_field.as_deref(), &schema, &options)
+                let size_bytes = chunk
+                    .as_ref()
+                    .map_or(0, |chunk| chunk.rows.get_size_bytes());
+                let permit_count = size_bytes.min(MAX_ENCODING_BYTES) as u32;
+                let permit = Handle::current()
+                    .block_on(encoding_bytes.clone().acquire_many_owned(permit_count));
+                move || {
+                    Ok((
+                        encode_chunk(&chunk?, id_field.as_deref(), &schema, &options)?,
+                        permit?,
+                    ))
+                }
             })
     };
     let mut chunks = run_jobs(sources.into_iter().flat_map(list_jobs));
-    while let Some(chunk) = chunks.try_next().await? {
+    while let Some((chunk, _encoding_permit)) = chunks.try_next().await? {
         let size_bytes = chunk.get_size_bytes().min(limit_bytes) as u32;
         chunk
             .row_errors
