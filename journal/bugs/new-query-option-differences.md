@@ -16,5 +16,6 @@ An exclusion in `filter_path` keeps empty arrays and objects; dropping them woul
 
 **Regressions.** The fields tester found three in the limit of fuzzy keywords. OpenSearch applies none to a field with `index: false`, and ranks the empty keyword last; `query_cases.py` has both.
 Old and new replicas also counted different rows, so the limit starts with cluster version 3 (`max_expansions_of_a_keyword_applies_only_if_the_budget_enables_it`).
+A `lenient` match of an empty `_id` had become a 400 too. It matches nothing again, as in OpenSearch (`query_cases.py`).
 
 **Scores of several fuzzy words** are no bug. Of 300 random queries, 37 had other scores than in OpenSearch, and all had the same hits. In all 300, each score equalled the sum of OpenSearch's own scores for the single words. The manual lists the difference.

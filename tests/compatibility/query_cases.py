@@ -102,6 +102,9 @@ def list_empty_operand_queries() -> Iterator[Json]:
         yield from [{"exists": {"field": name}}, {"terms": {name: ["a"]}}, {"range": {name: {"gte": 1}}}]
     yield from ({"ids": {"values": values}} for values in [None, [""], ["0", ""]])
     yield from [{"ids": {}}, {"terms": {"_id": [""]}}, {"term": {"_id": ""}}, {"dis_max": {"queries": []}}]
+    for is_lenient in [True, False]:
+        yield {"match": {"_id": {"query": "", "lenient": is_lenient}}}
+        yield {"multi_match": {"query": "", "fields": ["_id", "title"], "lenient": is_lenient}}
 
 
 def list_multi_match_queries() -> Iterator[Json]:

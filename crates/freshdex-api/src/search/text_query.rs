@@ -276,8 +276,12 @@ impl QueryParser<'_> {
         name: &str,
         options: &MatchOptions<'_, '_>,
     ) -> Result<Option<Query>> {
+        let apply_leniency = |query: Result<Query>| match query {
+            Err(_) if options.is_lenient => Ok(None),
+            query => query.map(Some),
+        };
         if name == "_id" {
-            return self.create_term_query(name, options.text).map(Some);
+            return apply_leniency(self.create_term_query(name, options.text));
         }
         let (field_id, field) = self.find_searchable_field(name)?;
         if let FieldKind::Text { analyzer } = field.kind {
@@ -312,10 +316,7 @@ impl QueryParser<'_> {
                 "[fuzziness] needs a text or keyword field, but [{name}] is none"
             ))),
         };
-        match query {
-            Err(_) if options.is_lenient => Ok(None),
-            query => query.map(Some),
-        }
+        apply_leniency(query)
     }
 
     /// Returns the tokens of the query's text, with their positions after the first.
