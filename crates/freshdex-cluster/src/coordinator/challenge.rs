@@ -92,7 +92,7 @@ impl ChallengeExchange {
 
 impl Coordinator {
     /// Counts the members, and the former members that may return.
-    fn count_known_nodes(&self, now: Time) -> usize {
+    pub(super) fn count_known_nodes(&self, now: Time) -> usize {
         let departures = &self.renewal.get_durable().record.value.departures;
         let losses = self.membership.get_losses().list_losses(now);
         let names: BTreeSet<_> = (self.state.members.values().map(|member| &member.name))

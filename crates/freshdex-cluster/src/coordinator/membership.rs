@@ -125,8 +125,14 @@ impl Membership {
                 .any(|(_, loss)| is_recent_drain(now, loss))
     }
 
+    /// Counts the drained nodes that have joined again, up to `known_node_count`. An earlier coordinator or a challenge
+    /// may have counted them already.
+    pub(super) fn add_restarted_nodes(&mut self, known_node_count: usize) {
+        let uncounted_count = known_node_count.saturating_sub(self.cluster_size);
+        self.cluster_size += std::mem::take(&mut self.restarted_count).min(uncounted_count);
+    }
+
     pub(super) fn update_cluster_size(&mut self, now: Time, state: &ClusterState) {
-        self.cluster_size += std::mem::take(&mut self.restarted_count);
         if now >= self.last_removal_time + CLUSTER_SIZE_RETENTION {
             self.cluster_size = self.cluster_size.min(state.members.len());
         }

@@ -403,9 +403,11 @@ impl Coordinator {
         self.record_drains(context.now);
         let health = self.health.get_summary();
         let now = context.now;
+        let known_node_count = self.count_known_nodes(now);
         let membership = &mut self.membership;
         membership.remove_silent_members(now, &mut self.state);
         let previous_cluster_size = membership.get_cluster_size();
+        membership.add_restarted_nodes(known_node_count);
         membership.update_cluster_size(now, &self.state);
         // A new member counts toward the cluster size before it has been sent a heartbeat.
         if membership.get_cluster_size() > previous_cluster_size {

@@ -1,5 +1,7 @@
 //! Elections and drains during other faults, in clusters of two to five nodes.
 
+mod cluster_size;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
