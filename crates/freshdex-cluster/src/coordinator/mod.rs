@@ -433,6 +433,8 @@ impl Coordinator {
             get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
             excluded_nodes: self.exclusions.collect_excluded_nodes(now),
             get_condition: &|key, placement| ShardCondition {
+                is_takeover_slow: self.progress[&key.index_id].shards[key.shard_id as usize]
+                    .is_takeover_slow(now),
                 is_owner_blocked: self.exclusions.is_owner_blocked(key),
                 excluded_nodes: self.exclusions.list_excluded_nodes(now, key),
                 ineligible_successors: (self.exclusions).list_ineligible_successors(

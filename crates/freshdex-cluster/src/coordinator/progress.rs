@@ -175,6 +175,10 @@ impl ShardProgress {
         placement.owner.is_some() && self.active_epoch == placement.epoch
     }
 
+    pub(super) fn is_takeover_slow(&self, now: Time) -> bool {
+        (self.takeover_start_time).is_some_and(|start_time| now >= start_time + TAKEOVER_DURATION)
+    }
+
     /// Returns whether an owner that is still a replica has just handed the shard to another node.
     pub(super) fn is_in_handover(&self, now: Time, placement: &Placement) -> bool {
         self.last_active_owner

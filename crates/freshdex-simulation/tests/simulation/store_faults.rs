@@ -338,8 +338,8 @@ fn drain_to_the_only_other_node_ends_soon_after_its_fault() {
     );
 }
 
-#[test]
-fn new_coordinator_replaces_a_successor_that_has_lost_the_store() {
+/// Kills the coordinator, and fails the requests of its standby for which `is_affected` holds with the seed.
+fn check_successor_is_replaced(is_affected: fn(u64, &StoreRequest) -> bool) {
     let topology = Topology {
         node_count: 5,
         shard_count: 5,
@@ -353,10 +353,9 @@ fn new_coordinator_replaces_a_successor_that_has_lost_the_store() {
         let shard = shards.find(|shard| shard.owner.as_ref() == Some(&status.coordinator));
         let standby: usize = shard.context("the coordinator owns no shard")?.standbys[0].parse()?;
         let coordinator = status.coordinator.parse()?;
-        let fails_reads = fixture.seed % 2 == 0;
+        let seed = fixture.seed;
         cluster.store.add_rule(FAULT_DURATION, move |request| {
-            (request.machine == standby && (fails_reads || request.method == Method::Put))
-                .then_some(StoreFault::Fail)
+            (request.machine == standby && is_affected(seed, request)).then_some(StoreFault::Fail)
         });
         cluster.kill_node(coordinator);
         sleep(15 * SECOND).await;
@@ -370,4 +369,38 @@ fn new_coordinator_replaces_a_successor_that_has_lost_the_store() {
         sleep(FAULT_DURATION).await;
         Ok(())
     });
+}
+
+#[test]
+fn new_coordinator_replaces_a_successor_that_has_lost_the_store() {
+    check_successor_is_replaced(|seed, request| seed % 2 == 0 || request.method == Method::Put);
+}
+
+#[test]
+fn new_coordinator_replaces_a_successor_that_cannot_write_to_its_index() {
+    check_successor_is_replaced(|_, request| {
+        request.method == Method::Put
+            && !matches!(request.object_kind, ObjectKind::Lease | ObjectKind::Other)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a search waits")]
+fn known_issue_stall_of_only_the_lease_key_stops_searches() {
+    let has_waited = AtomicBool::new(false);
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        sleep(10 * SECOND).await;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(10 * SECOND, |request| {
+            (request.method == Method::Put && request.object_kind == ObjectKind::Lease)
+                .then_some(StoreFault::Hold)
+        });
+        // The search ends within the `store_grace` of 4 s.
+        sleep(3 * SECOND).await;
+        let search = fixture.workload.send_read(&fixture.owner);
+        has_waited.fetch_or(timeout(SECOND / 4, search).await != Ok(true), Relaxed);
+        sleep(10 * SECOND).await;
+        Ok(())
+    });
+    assert!(!has_waited.into_inner(), "known issue: a search waits");
 }

@@ -31,6 +31,8 @@ const MAX_MERGE_RESERVE_BYTES: u64 = 2 << 30;
 #[derive(Default)]
 pub(super) struct ShardCondition {
     pub is_owner_active: bool,
+    /// The shard has had no active owner for longer than an open replica needs to take it over.
+    pub is_takeover_slow: bool,
     /// The shard is not new.
     pub has_been_active: bool,
     /// No replica was open until a moment ago.
@@ -366,9 +368,12 @@ impl Planner<'_> {
         }
         let ignores_space = match placement.owner {
             None => self.input.recent_loss_count == 0 || condition.size_bytes.is_none(),
-            // Without the store, a takeover never ends, and no size is reported.
+            // An unhealthy node may never finish its takeover, and then reports no size.
             Some(owner) => {
-                self.get_severity(owner) == Severity::WithoutStore && condition.size_bytes.is_none()
+                let severity = self.get_severity(owner);
+                condition.size_bytes.is_none()
+                    && (severity == Severity::WithoutStore
+                        || (severity.is_unhealthy() && condition.is_takeover_slow))
             }
         };
         let accepts_unhealthy = condition.is_owner_blocked
