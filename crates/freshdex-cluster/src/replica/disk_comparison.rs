@@ -69,7 +69,7 @@ async fn write_probe(host: &ReplicaHost) -> Option<io::Result<()>> {
 }
 
 enum DiskSpeed {
-    /// Also if a probe fails.
+    /// Also if a probe fails, or the peer's disk is neither slow nor far quicker.
     Normal,
     SlowerThanPeer,
     AsSlowAsPeer,
@@ -81,12 +81,14 @@ async fn compare_with_peer(host: &Arc<ReplicaHost>, peer_id: NodeId) -> DiskSpee
         return DiskSpeed::Normal;
     }
     let call = host.call_node(peer_id, DiskProbeRequest, Alternative::None);
-    let peer_probe = host
-        .runtime
-        .run_with_timeout(PROBE_TIMEOUT / OUTLIER_FACTOR, call);
+    let prompt_deadline = host.runtime.get_time() + PROBE_TIMEOUT / OUTLIER_FACTOR;
+    let peer_probe = async {
+        let reply = host.runtime.run_with_timeout(PROBE_TIMEOUT, call).await?;
+        Some((reply, host.runtime.get_time() <= prompt_deadline))
+    };
     match futures::join!(write_probe(host), peer_probe) {
-        (None, Some(Ok(true))) => DiskSpeed::SlowerThanPeer,
-        (None, None | Some(Ok(false))) => DiskSpeed::AsSlowAsPeer,
+        (None, Some((Ok(true), true))) => DiskSpeed::SlowerThanPeer,
+        (None, None | Some((Ok(false), _))) => DiskSpeed::AsSlowAsPeer,
         _ => DiskSpeed::Normal,
     }
 }

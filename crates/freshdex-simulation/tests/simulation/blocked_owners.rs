@@ -258,8 +258,8 @@ fn equally_slow_disks_replace_no_owner() {
     });
 }
 
-#[test]
-fn standby_with_the_only_slow_disk_is_unhealthy() {
+/// The disk jobs of the other nodes take `peer_delay`.
+fn check_slow_standby_disk(peer_delay: Duration) {
     let config = NodeConfig {
         freeze_bytes: 8 << 10,
         ..create_node_config()
@@ -267,6 +267,9 @@ fn standby_with_the_only_slow_disk_is_unhealthy() {
     run_directed_with_config(4, create_topology(3, 1), &config, async |fixture| {
         let machine = fixture.fetch_shard_status().await?.standbys[0].parse()?;
         let standby = (fixture.workload.cluster.find_node(machine)).context("no standby runs")?;
+        for node in fixture.list_nodes_except(&standby) {
+            node.process.set_flush_delay(peer_delay);
+        }
         standby.process.set_flush_delay(3 * SECOND);
         let _clients = fixture.workload.start_clients(2, 100);
         sleep(FAULT_DURATION).await;
@@ -274,6 +277,16 @@ fn standby_with_the_only_slow_disk_is_unhealthy() {
         ensure!(fixture.sum_counters("stragglers").await > 0);
         Ok(())
     });
+}
+
+#[test]
+fn standby_with_the_only_slow_disk_is_unhealthy() {
+    check_slow_standby_disk(Duration::ZERO);
+}
+
+#[test]
+fn standby_with_a_slow_disk_is_unhealthy_beside_busy_disks() {
+    check_slow_standby_disk(SECOND * 3 / 10);
 }
 
 #[test]
