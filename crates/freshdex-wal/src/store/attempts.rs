@@ -156,7 +156,7 @@ impl Store {
                 match finished {
                     Some((index, Ok(value))) => {
                         self.record_answer();
-                        self.hedge_budget.record_answer(index == 0);
+                        self.hedge_budget.record_answer(path, index == 0);
                         request.record_answer(self.runtime.get_time());
                         return Poll::Ready(value);
                     }

@@ -37,11 +37,16 @@ struct ClassLimit {
 
 pub(super) type RequestPermit<'a> = (SemaphorePermit<'a>, Option<OwnedSemaphorePermit>);
 
+/// Returns `None` if `path` belongs to no index.
+pub(super) fn parse_index_id(path: &str) -> Option<u64> {
+    let (index_id, _) = path.strip_prefix("indexes/")?.split_once('/')?;
+    index_id.parse().ok()
+}
+
 impl ClassLimit {
     /// Returns `None` if `path` belongs to no index.
     async fn acquire_reserve_permit(&self, path: &str) -> Option<RequestPermit<'_>> {
-        let (index_id, _) = path.strip_prefix("indexes/")?.split_once('/')?;
-        let index_id = index_id.parse().ok()?;
+        let index_id = parse_index_id(path)?;
         let index_limit = {
             let mut limits = self.index_limits.lock();
             let limit = limits.get(&index_id).and_then(Weak::upgrade);
