@@ -9,7 +9,7 @@ because such a store has quick periods by chance.
 
 **Fix.** Hedges hid the store's slowness in the other nodes' figures, so no history of them could show it. The history of 15 s is gone, and the present is measured better:
 
-- A node on which a later attempt completed 3 of the last 16 PUTs reports at least 3 s as its slowest PUT, and its quickest as the median (`store/put_latency.rs`).
+- A node on which a later attempt completed 3 of the last 16 PUTs reports at least 3 s as its slowest PUT, and its quickest as the median (`store/put_latency.rs`). The threshold was [raised later](new-store-tail-hides-slow-node.md).
 - While a probe is unanswered or PUTs need several attempts, up to 8 probes overlap, 100-400 ms apart. They are not all slow by chance.
 - A slow median is compared with the others' current latency. Only a single PUT is compared with their slowest.
 

@@ -13,8 +13,11 @@ use serde::{Deserialize, Serialize};
 const MEDIAN_WINDOW: Duration = Duration::from_secs(1);
 const MAXIMUM_WINDOW: Duration = Duration::from_secs(2);
 
-/// A client is erratic if a hedge or a retry has completed this many of its last 16 PUTs.
-const MIN_ERRATIC_PUT_COUNT: u32 = 3;
+/// A client is erratic if a hedge or a retry has completed this many of its last 32 PUTs. With fewer, all attempts of
+/// one PUT are too rarely slow to cause a diagnosis, and the figures of an erratic client would only hide a fault.
+const MIN_ERRATIC_PUT_COUNT: u32 = 12;
+/// The PUTs that [`PutTracker::has_repeated_puts`] covers.
+const RECENT_PUT_COUNT: u32 = 16;
 /// Stands for the unknown latency of an erratic client's cancelled attempts.
 const ERRATIC_LATENCY: Duration = Duration::from_secs(3);
 
@@ -39,7 +42,7 @@ struct TrackerState {
     /// The end time and latency of each finished PUT.
     samples: VecDeque<(Time, Duration)>,
     /// One bit per finished PUT, the last one lowest. It is set if the answered attempt was not the first.
-    repetition_bits: u16,
+    repetition_bits: u32,
 }
 
 /// Counts as pending until it is dropped.
@@ -68,7 +71,7 @@ impl PutTracker {
     }
 
     pub(super) fn has_repeated_puts(&self) -> bool {
-        self.0.lock().repetition_bits != 0
+        self.0.lock().repetition_bits.trailing_zeros() < RECENT_PUT_COUNT
     }
 
     pub(super) fn get_latency(&self, now: Time) -> PutLatency {
@@ -98,7 +101,7 @@ impl PutTracker {
 impl PendingPut<'_> {
     pub(super) fn finish_put(self, now: Time, is_repeated: bool) {
         let state = &mut *self.tracker.0.lock();
-        state.repetition_bits = state.repetition_bits << 1 | u16::from(is_repeated);
+        state.repetition_bits = state.repetition_bits << 1 | u32::from(is_repeated);
         let samples = &mut state.samples;
         while samples
             .pop_front_if(|(end_time, _)| now >= *end_time + MAXIMUM_WINDOW)
@@ -144,11 +147,11 @@ mod tests {
             let latency = tracker.get_latency(900 * MS);
             latency.median.zip(latency.maximum).unwrap()
         };
-        for end_ms in [100, 700, 800] {
+        for end_ms in [100, 700, 800].repeat(4) {
             tracker.start_put(Time::ZERO).finish_put(end_ms * MS, true);
         }
         assert_eq!(get_figures(), (100 * MS, ERRATIC_LATENCY));
-        for _ in 0..14 {
+        for _ in 0..21 {
             tracker.start_put(850 * MS).finish_put(900 * MS, false);
         }
         assert_eq!(get_figures(), (50 * MS, 800 * MS));
