@@ -94,6 +94,13 @@ impl GrowthAttribution {
         self.indexes.remove(&index_id);
     }
 
+    /// Lets a limit that the heap has long exceeded explain a kill again.
+    pub fn restart_survival_timeout(&mut self, now: Time) {
+        for history in &mut self.histories {
+            history.last_free_time = Some(now);
+        }
+    }
+
     /// Returns the index that is responsible if the process is killed now, and the limit that it exhausts.
     pub fn record_sample(
         &mut self,

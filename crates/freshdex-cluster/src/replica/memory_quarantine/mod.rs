@@ -107,8 +107,9 @@ impl MemoryMarker {
         }
     }
 
-    fn start_due_retry(&mut self, now: Time) {
+    fn start_due_retry(&mut self, now: Time, attribution: &mut GrowthAttribution) {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
+            attribution.restart_survival_timeout(now);
             self.store_word(CRASH_COUNT, RETRY_CRASH_COUNT);
             self.expiry_time = Some(now + CRASH_RETENTION);
             self.is_quarantined = false;
@@ -226,9 +227,9 @@ impl MemoryQuarantine {
 
     /// Returns `None` until the index's marker is loaded, and an error if the index is quarantined.
     fn find_account(&self, index_id: IndexId, now: Time) -> Option<Result<Arc<AllocationAccount>>> {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         let marker = state.markers.get_mut(&index_id)?;
-        marker.start_due_retry(now);
+        marker.start_due_retry(now, &mut state.attribution);
         Some(match marker.is_quarantined {
             false => Ok(marker.account.clone()),
             true if marker.retry_time.is_some() => Err(Error::internal(format!(

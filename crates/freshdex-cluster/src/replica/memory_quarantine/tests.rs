@@ -211,3 +211,28 @@ fn known_issue_ordinary_kill_during_the_retry_is_permanent() {
         "known issue: the index is quarantined"
     );
 }
+
+/// Returns whether a kill `delay` after the start of the retry counts, while index 0 keeps the heap above the limit.
+fn is_retry_kill_counted(delay: Duration) -> bool {
+    let (files, process) = restart_after_two_kills(3000);
+    (process.allocate_memory(0, 1500)).advance_time(RETRY_DELAY);
+    process.run_job(1, 1500, || process.advance_time(delay));
+    drop(process);
+    let process = TestProcess::start(&files);
+    process.advance_time(2 * CRASH_RETENTION);
+    process.open_account(1).is_err()
+}
+
+#[test]
+fn kill_during_the_retry_counts_although_another_index_exceeds_the_limit() {
+    assert!(is_retry_kill_counted(Duration::from_secs(2)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn known_issue_late_kill_during_the_retry_resets_the_crash_count() {
+    assert!(
+        is_retry_kill_counted(Duration::from_secs(4)),
+        "known issue: the index is not quarantined"
+    );
+}

@@ -1,0 +1,13 @@
+# A kill during the retry of a quarantined index reset its crash count (open)
+
+**Found by** the nodes tester, as a regression of [the retry](new-unenforced-memory-limit.md). With a watchdog above `--memory-mib` and a second index that kept the heap between the two, the node was killed three times every 30 s without end.
+
+**Cause.** A limit explains a kill only for 5 s after the heap has passed it. The retry started later than that, so it set no mark, and an exit without a mark resets the count.
+
+**Fix.** The start of a retry restarts those 5 s.
+
+**Open.** A kill later in that retry still resets the count. A longer period was not tried: in it, a third ordinary kill would quarantine a working index permanently. A `--memory-mib` equal to the watchdog's limit avoids the case.
+
+**Tests.** `kill_during_the_retry_counts_although_another_index_exceeds_the_limit` failed before. `known_issue_late_kill_during_the_retry_resets_the_crash_count` shows the remainder.
+
+**Cost.** A third ordinary kill in those 5 s now counts also on a node whose heap was above the option already.
