@@ -27,7 +27,7 @@ const WINDOW_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_COUNTED_UPLOAD_BYTES: usize = 4 << 20;
 /// Admits two uploads of any size, and small ones beside them.
 const MAX_RUNNING_UPLOAD_BYTES: usize = 10 << 20;
-/// A smaller upload does not wait for the earlier ones of its index.
+/// A smaller upload waits only for the window.
 const MIN_ORDERED_UPLOAD_BYTES: usize = 256 << 10;
 
 pub(super) struct UploadLink {
@@ -48,9 +48,10 @@ struct CallWindow {
 }
 
 /// Dropping it admits further uploads.
+#[derive(Default)]
 pub(super) struct UploadPermit<'a> {
     _index_guard: Option<OwnedMutexGuard<()>>,
-    _bytes_permit: SemaphorePermit<'a>,
+    _bytes_permit: Option<SemaphorePermit<'a>>,
 }
 
 /// One call of the window.
@@ -71,20 +72,20 @@ impl Default for UploadLink {
 
 impl UploadLink {
     pub async fn admit_upload(&self, index_id: IndexId, size_bytes: usize) -> UploadPermit<'_> {
-        let mut index_guard = None;
-        if size_bytes >= MIN_ORDERED_UPLOAD_BYTES {
-            let index_lock = {
-                let mut locks = self.index_locks.lock();
-                locks.retain(|_, lock| Arc::strong_count(lock) > 1);
-                locks.entry(index_id).or_default().clone()
-            };
-            index_guard = Some(index_lock.lock_owned().await);
+        if size_bytes < MIN_ORDERED_UPLOAD_BYTES {
+            return UploadPermit::default();
         }
+        let index_lock = {
+            let mut locks = self.index_locks.lock();
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            locks.entry(index_id).or_default().clone()
+        };
+        let index_guard = index_lock.lock_owned().await;
         let counted_bytes = size_bytes.min(MAX_COUNTED_UPLOAD_BYTES) as u32;
         let permit = self.running_bytes.acquire_many(counted_bytes).await;
         UploadPermit {
-            _index_guard: index_guard,
-            _bytes_permit: permit.expect("the semaphore is never closed"),
+            _index_guard: Some(index_guard),
+            _bytes_permit: Some(permit.expect("the semaphore is never closed")),
         }
     }
 
@@ -130,5 +131,21 @@ impl Drop for CallPermit<'_> {
     fn drop(&mut self) {
         self.0.window.lock().call_count -= 1;
         self.0.call_completion.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn small_upload_does_not_wait_behind_a_queued_large_one() {
+        let link = UploadLink::default();
+        let mut uploads = [0, 1, 2].map(|index_id| Box::pin(link.admit_upload(index_id, 15 << 20)));
+        let permits = uploads.each_mut().map(FutureExt::now_or_never);
+        assert_eq!(permits.each_ref().map(Option::is_some), [true, true, false]);
+        assert!(link.admit_upload(3, 100).now_or_never().is_some());
     }
 }
