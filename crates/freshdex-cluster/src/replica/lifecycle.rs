@@ -29,6 +29,10 @@ use crate::commit::participant::ShardParticipant;
 use crate::metrics::Counter;
 use crate::rpc::Context;
 
+/// A standby above its memory limit gets this long to adopt a manifest before it reopens. That of a takeover has no new
+/// files, so reopening would free nothing.
+const MANIFEST_ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
+
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Replica {
@@ -44,6 +48,8 @@ pub(super) struct Replica {
     /// Why the replica last failed, until it has taken up its role.
     failure: Option<Error>,
     has_stalled_uploads: bool,
+    /// Since when a standby exceeds its memory limit.
+    excess_start_time: Option<Time>,
     /// The current role's address.
     events: EventSender,
 }
@@ -91,6 +97,7 @@ impl Replica {
             role: Role::New,
             failure: None,
             has_stalled_uploads: false,
+            excess_start_time: None,
             events,
         }
     }
@@ -332,15 +339,17 @@ impl Replica {
     }
 
     pub(super) fn poll_replica(&mut self, context: &mut Context, is_housekeeping_due: bool) {
+        let has_excess = matches!(self.role, Role::Standby { .. })
+            && (self.engine.as_ref()).is_some_and(Engine::exceeds_standby_memory_limit);
+        let excess_start_time = self.excess_start_time.unwrap_or(context.now);
+        self.excess_start_time = has_excess.then_some(excess_start_time);
         match self.role {
             Role::New => self.start_role(context),
             Role::Opening { .. } => context.record_standby_download(self.events.key.index_id),
             Role::Failed { retry_time } if context.now >= retry_time => self.start_role(context),
             Role::Standby { .. }
-                if self
-                    .engine
-                    .as_ref()
-                    .is_some_and(Engine::exceeds_standby_memory_limit) =>
+                if has_excess
+                    && context.get_elapsed(excess_start_time) >= MANIFEST_ADOPTION_TIMEOUT =>
             {
                 self.reopen_standby(context, "its memtables exceed the limit");
             }

@@ -51,6 +51,12 @@ fn promises_hold_under_random_faults() {
     fault_counts.into_inner().check_coverage().unwrap();
 }
 
+/// In this seed, each handover made the successor reopen, which handed the shard back before its flush.
+#[test]
+fn balancing_ends_while_the_standby_exceeds_its_memory_limit() {
+    run_seed(2_002_734).unwrap();
+}
+
 #[test]
 fn random_seeds_commit_batches_on_more_than_8_shards() {
     let has_wide_batch = |seed| {
