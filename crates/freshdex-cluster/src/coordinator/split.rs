@@ -204,7 +204,10 @@ impl Coordinator {
             memtable_bytes =
                 memtable_bytes.max(parent.tiers.map_or(0, |tiers| tiers.memtable_bytes));
         }
-        if !is_preloaded {
+        // The children would not report a parent's failure, such as segments that were put back too late.
+        let has_failure = (self.state.indexes[&split.source_id].list_placements())
+            .any(|(key, placement)| self.find_failure(key, placement.owner).is_some());
+        if !is_preloaded || has_failure {
             return false;
         }
         let interval_count = self

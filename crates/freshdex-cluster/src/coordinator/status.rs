@@ -176,7 +176,7 @@ impl Coordinator {
     }
 
     /// Returns why one of `replicas` cannot open the shard or take it over.
-    fn find_failure(
+    pub(super) fn find_failure(
         &self,
         key: ShardKey,
         replicas: impl IntoIterator<Item = NodeId>,

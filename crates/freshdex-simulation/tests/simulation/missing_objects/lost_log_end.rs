@@ -655,3 +655,23 @@ fn former_owner_acknowledges_no_segment_that_has_overwritten_its_seal() {
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+#[test]
+fn split_waits_while_a_parent_reports_segments_that_were_put_back() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture.put_objects(late_segments.clone());
+        let gateway = fixture.workload.cluster.choose_gateway().await;
+        // The second request cancels the split.
+        for shard_count in [2, 1] {
+            sleep(60 * SECOND).await;
+            fixture.check_red_reason("was put back after").await?;
+            let settings = serde_json::json!({"number_of_shards": shard_count});
+            drop(fixture.workload.update_settings(&gateway, &settings));
+        }
+        sleep(5 * SECOND).await;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
+}
