@@ -31,6 +31,7 @@ They now decide for each object that has ever lacked that trace. Without its tem
 
 **Open for older indexes without their template.** The mapping of such an index equals that of a user's own disabled object, and has lost its `copy_to`, so no rule is right for
 both. Searches through a parent ignore the values, and a change by query cannot know that a field was a target.
+After the whole mapping is sent back, `_delete_by_query` deletes rows that have the values: `test_mapping_round_trip_keeps_the_guard_of_an_unmarked_field_without_its_template` is the expected failure.
 
 **Open for searches of a target without the copy.** The target is often the main text field of its index and has its other sources' values, so a 400 would
 break searches that work on `dd3df4c`. A schema cannot hold a copy to an unmapped field. `tests/known_issues/test_stored_only_fields.py` shows both.

@@ -1,4 +1,4 @@
-"""Searches that skip stored-only values, because the index cannot tell that it has any."""
+"""Queries that skip stored-only values, because the index cannot tell that it has any."""
 
 import os
 import unittest
@@ -8,24 +8,41 @@ from pathlib import Path
 from expected_failure import check_promise, expect_failure
 from servers import Connection, Json, Request, run_freshdex
 
+# An earlier release derives this mapping from a template with an `ip` field.
+RESTORE_REQUEST = Request(
+    "PUT", "/logs?restore=true", {"mappings": {"properties": {"geoip.ip": {"type": "object", "enabled": False}}}}
+)
+
+
+def create_missing_field_request(endpoint: str, field: str) -> Request:
+    return Request("POST", f"/logs/{endpoint}", {"query": {"bool": {"must_not": {"exists": {"field": field}}}}})
+
 
 class StoredOnlyFieldTest(unittest.TestCase):
-    def check_field_is_found_or_refused(self, definition: Request, source: Json, field: str) -> None:
+    def create_guarded_index(self, definition: Request, source: Json, field: str) -> Connection:
         [node] = self.enterContext(run_freshdex(Path(os.environ["FRESHDEX_BINARY"]), ["--nodes", "1"]))
         connection = self.enterContext(closing(Connection(node.url)))
         self.assertEqual(connection.send_request(definition).status, 200)
         self.assertEqual(connection.send_request(Request("PUT", "/logs/_doc/1", source)).status, 201)
-        body = {"query": {"bool": {"must_not": {"exists": {"field": field}}}}}
-        self.assertEqual(connection.send_request(Request("POST", "/logs/_delete_by_query", body)).status, 400)
-        response = connection.send_request(Request("POST", "/logs/_count", body))
+        self.assertEqual(connection.send_request(create_missing_field_request("_delete_by_query", field)).status, 400)
+        return connection
+
+    def check_field_is_found_or_refused(self, definition: Request, source: Json, field: str) -> None:
+        connection = self.create_guarded_index(definition, source, field)
+        response = connection.send_request(create_missing_field_request("_count", field))
         check_promise(response.status == 400 or response.body["count"] == 0, True)
 
     @expect_failure
     def test_search_covers_an_unmarked_field_without_its_template(self) -> None:
-        # An earlier release derives this mapping from a template with an `ip` field.
-        body = {"mappings": {"properties": {"geoip.ip": {"type": "object", "enabled": False}}}}
-        restore = Request("PUT", "/logs?restore=true", body)
-        self.check_field_is_found_or_refused(restore, {"geoip": {"ip": "192.0.2.1"}}, "geoip")
+        self.check_field_is_found_or_refused(RESTORE_REQUEST, {"geoip": {"ip": "192.0.2.1"}}, "geoip")
+
+    @expect_failure
+    def test_mapping_round_trip_keeps_the_guard_of_an_unmarked_field_without_its_template(self) -> None:
+        connection = self.create_guarded_index(RESTORE_REQUEST, {"geoip": {"ip": "192.0.2.1"}}, "geoip")
+        mappings = connection.send_request(Request("GET", "/logs/_mapping")).body["logs"]["mappings"]
+        self.assertEqual(connection.send_request(Request("PUT", "/logs/_mapping", mappings)).status, 200)
+        connection.send_request(create_missing_field_request("_delete_by_query", "geoip"))
+        check_promise(connection.send_request(Request("GET", "/logs/_doc/1")).body["found"], True)
 
     @expect_failure
     def test_stored_only_field_is_copied_to_an_unmapped_target(self) -> None:
