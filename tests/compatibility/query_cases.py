@@ -196,6 +196,26 @@ def list_expansion_requests() -> Iterator[Request]:
         yield Request("DELETE", path)
 
 
+def list_token_requests() -> Iterator[Request]:
+    """Texts without tokens, and words that are split at 255 UTF-16 code units."""
+    path = f"/{INDEX_NAME}-tokens"
+    properties = {"title": {"type": "text"}, "label": {"type": "text"}, "body": {"type": "text", "analyzer": "english"}}
+    yield Request("PUT", path, {"settings": {"number_of_shards": 1}, "mappings": {"properties": properties}})
+    prefix = "x" * 255
+    words = [f"{prefix}Shoes", f"{prefix}.shoes", f"{prefix}the", f"{prefix * 2}shoes", f"{'_' * 300}shoes"]
+    # The first two characters change their size in UTF-8 when lowercased. The others are Thai and a surrogate pair.
+    words += [character * 260 for character in "\u0130\u023a\u0e01\U00010400"]
+    for key, word in enumerate(words):
+        yield Request("PUT", f"{path}/_doc/{key}?refresh=true", dict.fromkeys(properties, f"red {word} hat"))
+    for name, text in itertools.product(["title", "body"], ["shoes", prefix, *words]):
+        highlight = {"fields": {name: {}}, "number_of_fragments": 0}
+        yield Request("POST", f"{path}/_search?sort=_id", {"query": {"match": {name: text}}, "highlight": highlight})
+    for fields, min_score in itertools.product([["title^3"], ["title^3", "label^3"], ["title", "body^3"]], [2, 4]):
+        options = {"query": "-", "type": "cross_fields", "fields": fields, "zero_terms_query": "all"}
+        yield Request("POST", f"{path}/_search", {"query": {"multi_match": options}, "min_score": min_score})
+    yield Request("DELETE", path)
+
+
 def list_query_cases() -> Iterator[Request]:
     yield Request(
         "PUT", f"/{INDEX_NAME}", {"settings": {"number_of_shards": 2}, "mappings": {"properties": PROPERTIES}}
@@ -208,6 +228,7 @@ def list_query_cases() -> Iterator[Request]:
     yield from list_score_page_requests()
     yield from list_parameter_requests()
     yield from list_expansion_requests()
+    yield from list_token_requests()
     yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": {"match_all": {}}, "slice": None})
     for query in [{"term": {"on_sale": ""}}, {"bool": {"must_not": {"exists": {"field": ""}}}}]:
         yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": query})

@@ -7,12 +7,12 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::LineBreak;
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::analysis::Tokenizer;
+use crate::analysis::{MAX_TOKEN_LENGTH, Tokenizer, analyze, convert_to_lowercase};
 
 pub struct LocatedToken {
     pub text: String,
     pub position: u32,
-    /// The bytes of its word.
+    /// The bytes of its word, or of its part of a word that exceeds the maximum token length.
     pub range: Range<usize>,
 }
 
@@ -32,15 +32,47 @@ pub fn locate_tokens(analyzer: Analyzer, text: &str) -> Vec<LocatedToken> {
         {
             word = &text[offset..start + next.len()];
         }
+        let part_ranges =
+            (word.len() > MAX_TOKEN_LENGTH).then(|| locate_word_parts(analyzer, word));
         first_position += tokenizer.tokenize(word, |position, token| {
+            let range = match &part_ranges {
+                Some(ranges) => ranges[position as usize].clone(),
+                None => 0..word.len(),
+            };
             tokens.push(LocatedToken {
                 text: token.text.to_owned(),
                 position: first_position + position,
-                range: offset..offset + word.len(),
+                range: offset + range.start..offset + range.end,
             });
         });
     }
     tokens
+}
+
+/// Returns the byte range in `word` of each token position of `analyzer`, including those of stop words.
+fn locate_word_parts(analyzer: Analyzer, word: &str) -> Vec<Range<usize>> {
+    let unstemmed_analyzer = match analyzer {
+        Analyzer::Standard | Analyzer::English => Analyzer::Standard,
+        Analyzer::StandardV1 | Analyzer::EnglishV1 => Analyzer::StandardV1,
+    };
+    let mut buffer = String::new();
+    let mut remaining_text = convert_to_lowercase(word, &mut buffer).text;
+    // Lowercasing preserves the number of characters, but not that of bytes.
+    let mut characters = word.char_indices();
+    let mut advance_offset = |lowercase_text: &str| {
+        characters
+            .by_ref()
+            .take(lowercase_text.chars().count())
+            .for_each(drop);
+        characters.offset()
+    };
+    let mut ranges = Vec::new();
+    analyze(unstemmed_analyzer, word, |_, part| {
+        let (separator, suffix) = remaining_text.split_once(part).unwrap_or_default();
+        remaining_text = suffix;
+        ranges.push(advance_offset(separator)..advance_offset(part));
+    });
+    ranges
 }
 
 /// Divides `text` into fragments of at most `max_length` characters: between sentences, or else between words.

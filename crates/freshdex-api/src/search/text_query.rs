@@ -257,9 +257,13 @@ impl QueryParser<'_> {
                 token,
                 tie_breaker,
             };
-            queries.push(
-                match_options.combine_clauses(tokens.into_iter().map(create_clause).collect())?,
-            );
+            let query =
+                match_options.combine_clauses(tokens.into_iter().map(create_clause).collect())?;
+            queries.push(match (&query, &fields[..]) {
+                // OpenSearch boosts `zero_terms_query: all` only in a group of one field.
+                (Query::MatchAll, &[(_, factor)]) => apply_boost(query, factor),
+                _ => query,
+            });
         }
         options.finish_query(match queries.len() {
             0 | 1 => queries.pop().unwrap_or(Query::MatchNone),

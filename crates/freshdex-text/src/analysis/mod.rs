@@ -14,7 +14,7 @@ use freshdex_core::schema::Analyzer;
 use crate::encoding::load_prefix;
 
 /// The maximum length of a token in UTF-16 code units. A longer word is split.
-const MAX_TOKEN_LENGTH: usize = 255;
+pub(crate) const MAX_TOKEN_LENGTH: usize = 255;
 
 /// The part in which the versions of the analyzers differ.
 type SplitUnicodeWords = fn(&str, &mut dyn FnMut(Word));
@@ -44,7 +44,7 @@ impl<'a> Word<'a> {
 }
 
 /// Java maps each code point to one code point, so U+0130 becomes `i` without a combining dot.
-fn convert_to_lowercase<'a>(text: &str, buffer: &'a mut String) -> Word<'a> {
+pub(crate) fn convert_to_lowercase<'a>(text: &str, buffer: &'a mut String) -> Word<'a> {
     buffer.clear();
     buffer.extend(
         text.chars()
