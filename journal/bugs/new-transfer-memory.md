@@ -20,3 +20,6 @@ The tester's two files now take 84 and 68 MiB. `check_strings_without_dictionary
 
 **Third fix.** The fields tester found that long strings of control characters took up to 3.4 GiB. JSON escapes multiply them by 6, and only the number of chunks bounded the encoders.
 Those now hold at most 48 MiB of input, or one larger chunk. `check_escaped_strings` took 2,486 MiB before, and 723 MiB afterward. Large chunks use fewer threads; that cost was not measured.
+
+**Huge pages.** The check of the sparse export later failed in CI with 619 MiB, and an earlier build that had passed it took 579-594 MiB. With `MIMALLOC_ALLOW_THP=0` it took 335 MiB, so the result depended on
+whether the kernel had free huge pages. Export now disables them.

@@ -81,6 +81,10 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
     process::raise_open_file_limit();
     process::grow_descriptor_table();
     allocator::start_background_purge()?;
+    if matches!(cli.command, Command::Export(_)) {
+        // Each column has large, mostly untouched buffers, which huge pages would make resident.
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     if cli.exit_with_parent {
         process::exit_when_stdin_closes();
     }
