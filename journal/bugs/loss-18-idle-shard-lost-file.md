@@ -4,7 +4,7 @@
 
 **Cause.** The repair is part of garbage collection, which ran only after a commit or a job, and once more 60 s later.
 
-**Fix.** It now also runs every 30 s on an idle shard, which reports a lost manifest too. A node starts at most one such pass per second.
+**Fix.** It now also runs every 16 s on an idle shard, which reports a lost manifest too. With 30 s at first, the reproduction's limit of 22 s held only by chance. A node starts at most one such pass per second.
 Two related gaps are closed: a chunk with the wrong size is uploaded again like an absent one, and a file that cannot be repaired no longer keeps the later ones from it.
 
 **Test.** `owner_of_idle_shard_uploads_lost_and_truncated_table_files_again`.

@@ -6,6 +6,6 @@
 
 **Fix.** A split does not close the parents while an owner reports a failure.
 
-**Limit.** A segment that returns after the parents have closed, or before the owner's next check (up to 30 s), is still deleted without a report.
+**Limit.** A segment that returns after the parents have closed, or before the owner's next check, is still deleted without a report.
 
 **Test.** `split_waits_while_a_parent_reports_segments_that_were_put_back` failed before the fix.

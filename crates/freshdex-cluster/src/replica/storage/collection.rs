@@ -24,7 +24,7 @@ use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Without commits, the directory is listed at this interval, for PUTs that land late and objects that the store has lost.
-const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
+const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(16);
 /// Between two such passes of a node, which bounds the requests of one with many shards.
 const IDLE_COLLECTION_SPACING: Duration = Duration::from_secs(1);
 
