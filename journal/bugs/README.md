@@ -2,7 +2,7 @@
 
 One entry per bug: who found it, how it showed, its cause, the fix and its test.
 
-Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.4 ms of search p99, by the medians of
+Together, the fixes cost 13% more CPU on one node and 34% on three. A single node's p99 rises by 80 ms for writes and 59 ms for searches, by the medians of
 [three alternating runs](../../docs/performance.md#current-release). The single fixes were not separated in those runs.
 
 ## Lost or altered data
@@ -124,15 +124,19 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 ## Later finds
 
 - [A write that its client had abandoned replaced that client's later writes](new-abandoned-write.md)
+- [A shard stayed red after MinIO had overwritten a seal](new-aborted-put-overwrites-seal.md)
 - [A running owner kept its part of a batch that two logs had lost](new-accepted-loss-tears-batch.md)
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
+- [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
 - [On a single node, a bulk waited for one store GET per alias](new-bulk-confirms-each-alias.md)
-- [A bulk item is parsed with a field that a later item adds (open)](new-bulk-item-sees-later-field.md)
+- [A bulk item is parsed with a field that a later item adds](new-bulk-item-sees-later-field.md)
 - [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
+- [A large bulk for several indexes got 503 on a slow link](new-bulk-of-several-indexes-unstaged.md)
 - [A script in a bulk got 400 for a new field that the prediction missed](new-bulk-script-branch-hides-field.md)
 - [A bulk with an unmapped field saw half of another batch](new-bulk-sees-half-batch.md)
+- [Busy disks on the other nodes hid a standby's slow disk](new-busy-disks-hide-slow-standby.md)
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
@@ -142,34 +146,47 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
 - [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
-- [Conditional scripts on large rows give a later item of their bulk 429 (open)](new-conditional-scripts-refuse-new-field.md)
+- [Conditional scripts on large rows give a later item of their bulk 429](new-conditional-scripts-refuse-new-field.md)
 - [Twelve statements of the manual contradicted others](new-contradictions-in-the-manual.md)
-- [A template's first `copy_to` was refused for some targets (open for `{name}`)](new-copy-target-not-reserved.md)
+- [A template's first `copy_to` was refused for some targets](new-copy-target-not-reserved.md)
 - [A new `copy_to` target indexed its document's 9.99 as 9](new-copy-target-truncates-fraction.md)
+- [`cross_fields` with `zero_terms_query: all` ignored the field's boost](new-cross-fields-zero-terms-boost.md)
+- [A deep stored-only field blocked new fields during an upgrade](new-deep-marker-blocks-old-coordinator.md)
 - [A delayed first scroll id skipped a later page](new-delayed-scroll-request.md)
 - [`freshdex dev` sometimes failed with "Address already in use"](new-dev-port-race.md)
+- [A dotted field before its disabled parent kept a mapping from growing](new-disabled-parent-blocks-new-fields.md)
 - [A seal of release 0.1.0 falsely proved a loss](new-distant-version-1-seal.md)
+- [`docvalue_fields` returns the value of a field that its row has not entered](new-doc-value-of-added-field.md)
 - [Documents at the limits of size and depth failed](new-documents-at-their-limits.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
+- [A drain hands a shard to a node that cannot write to its index (open)](new-drain-target-cannot-write-index.md)
 - [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
+- [A drain waited for a target that had lost the store](new-drain-to-storeless-target.md)
 - [A drain waited two minutes for a change by query that had ended during a partition](new-drain-waits-for-ended-task.md)
 - [A drain waited for the change by query of a killed node](new-drain-waits-for-killed-task.md)
 - [Three failures of the drain simulation outside its committed seeds](new-drain-wide-seeds.md)
+- [A draining node that was removed could not return, which failed changes by query](new-draining-node-cannot-rejoin.md)
+- [No budget counted the rows that dry runs compute](new-dry-run-memory.md)
 - [After a script that names no member, an upsert of the same bulk got 409 or mapped its unused `doc`](new-dry-run-skips-memberless-script.md)
 - [`replication.type` was refused, and `filter_path` ignored an escaped dot](new-dump-setting-and-escaped-dot.md)
-- [Dynamic mapping refuses some documents that OpenSearch accepts (open)](new-dynamic-mapping-refuses-documents.md)
+- [Dynamic mapping refuses some documents that OpenSearch accepts (partly unsupported)](new-dynamic-mapping-refuses-documents.md)
 - [A wrongly empty listing ended the repair of a shard without a flush](new-empty-listing-ends-repair.md)
 - [A store that briefly hid its objects left shards red until an operator acted](new-empty-listing-needs-operator.md)
+- [A catalog change was applied twice after a thousand other requests](new-evicted-change-token.md)
 - [A slow owner keeps a shard whose standby is excluded](new-excluded-standby-keeps-slow-owner.md)
 - [An export widened the mode of the file that it replaced](new-export-output-file.md)
 - [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
+- [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
+- [Flushes kept a node from proving the loss of a log's end](new-flushes-delay-log-positions.md)
 - [A forwarded 429 or 503 had no `Retry-After`](new-forwarded-refusal-lacks-retry-after.md)
-- [Pages by `from` in the default order overlap across a flush (open)](new-from-pages-across-flush.md)
+- [Pages by `from` in the default order overlap across a flush](new-from-pages-across-flush.md)
 - [Health was briefly red while the coordinator drained](new-health-red-in-coordinator-drain.md)
+- [Hedges kept a store with a limited request rate saturated](new-hedges-saturate-store.md)
 - [`--help` printed a key in `FRESHDEX_URL`](new-help-shows-key.md)
+- [A highlight covered all tokens of a word of over 255 characters](new-highlight-of-split-word.md)
 - [A minority kept the lease although a larger group had challenged it](new-ignored-challenges.md)
 - [An id in exponent notation added a row instead of replacing one](new-import-exponent-id.md)
 - [An all-null Parquet column changed a field's proposed type](new-import-null-column-type.md)
@@ -179,6 +196,8 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [The default values of Java's high-level client were refused](new-java-default-requests.md)
 - [Two ordinary kills quarantined an index that its node was serving](new-kills-quarantine-serving-index.md)
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
+- [Concurrent searches with 10,000 hits exceeded the node's memory](new-large-size-exceeds-memory.md)
+- [An idle node refused concurrent searches with `size: 10000` and one hit each](new-large-size-refuses-searches.md)
 - [A segment that replaces a seal is replayed by a takeover before the next flush](new-late-segment-before-flush.md)
 - [Deleting segments that had replaced a seal left the log without one](new-late-segments-erase-seal.md)
 - [An update that needed its row only in a later parse mapped its unused `doc`](new-later-parse-lacks-row.md)
@@ -189,32 +208,43 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Enabling a template's nested field counted its properties twice](new-marker-becomes-fields.md)
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
+- [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
 - [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
 - [Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator](new-old-coordinator-blocks-bulk.md)
 - [The first reads on an outdated cluster state missed the last writes](new-older-state-hides-last-writes.md)
-- [A slow bulk got 503 if its shard changed its owner; after the transfer it still does (open)](new-owner-change-unstages.md)
+- [A request that opened a scroll got 404 when another node was killed](new-opening-scroll-gets-404.md)
+- [A former owner acknowledged a segment that had overwritten its seal](new-overwritten-seal-acknowledges-write.md)
+- [A slow bulk got 503 if its shard changed its owner](new-owner-change-unstages.md)
 - [Searches fail in a partial partition, with green health](new-partial-partition-fails-searches.md)
 - [A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)](new-patch-alters-half-surrogate.md)
 - [A pattern skipped the multi-field of a stored-only field](new-pattern-skips-multi-field.md)
 - [A script stored a value that had changed after its verification](new-payload-changes-after-verification.md)
+- [Pages of a point in time repeated rows with a decay from `now`](new-pit-pages-with-now.md)
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
 - [An interrupted takeover discarded the cache's proof of a lost log end](new-position-proof-used-once.md)
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
-- [A store that is slow at random makes single nodes unhealthy (open)](new-random-slow-store.md)
+- [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
+- [A store that is slow at random makes single nodes unhealthy](new-random-slow-store.md)
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
+- [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
+- [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
+- [A restart soon after a wide split exhausted the node's memory](new-restart-after-split-exhausts-memory.md)
+- [A restarted node counted twice toward the cluster size (open)](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
-- [A returning node with many shards stalls their owners (open)](new-returning-standby-stalls-owners.md)
+- [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
+- [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
+- [A returning node with many shards stalled their owners](new-returning-standby-stalls-owners.md)
 - [Pages by a large `scaled_float` skipped rows or never ended](new-scaled-single-value-pages.md)
 - [Paging by a large `scaled_float` sum never ended](new-scaled-sum-pages.md)
 - [A 17-digit `scaling_factor` changed when the catalog was read again](new-scaling-factor-changes-on-restart.md)
-- [Searches with a score cursor timed out and starved others under writes (open)](new-score-cursors-starve-searches.md)
+- [Searches with a score cursor timed out and starved others under writes](new-score-cursors-starve-searches.md)
 - [Pages by `_score` repeated or skipped rows across a flush](new-score-pages-across-flush.md)
 - [Pages by score skipped rows during a rolling upgrade](new-score-pages-in-upgrade.md)
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
@@ -223,34 +253,46 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
 - [A script replaced half of a surrogate pair beside the value that it changed](new-script-replaces-half-surrogate.md)
-- [A dotted key let an unwritten value of a scripted upsert decide a type (open if the script removes the key)](new-scripted-upsert-maps-unwritten-value.md)
+- [A dotted key let an unwritten value of a scripted upsert decide a type](new-scripted-upsert-maps-unwritten-value.md)
 - [The aggregation results of open scrolls were outside the budgets](new-scroll-keeps-aggregations.md)
-- [A client that keeps the first scroll id misses a lost middle page (open)](new-scroll-lost-middle-page.md)
-- [During an upgrade, a first scroll id skips a page after a pause (open)](new-scroll-pause-during-upgrade.md)
+- [A client that keeps the first scroll id misses a lost page (open)](new-scroll-lost-middle-page.md)
+- [During an upgrade, a first scroll id skips a page after a pause](new-scroll-pause-during-upgrade.md)
 - [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
 - [A WAL segment that could not be stored blocked its index forever](new-segment-retried-forever.md)
 - [A change of settings was applied twice, and undid a later one](new-settings-applied-twice.md)
 - [Packet loss on all paths made the coordinator unhealthy](new-shared-loss-slows-pings.md)
 - [An index was not quarantined if the enforced memory limit exceeded `--memory-mib`](new-shared-machine-crash-loop.md)
+- [Equally slow disks made a standby unhealthy](new-shared-slow-disks.md)
+- [Equally slow downloads made a standby unhealthy (open)](new-shared-slow-downloads.md)
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
-- [A template with `date_nanos` or an `ip` multi-field is refused (open)](new-shipper-template-refused.md)
-- [Uploads that are slow for all nodes, but not for the probe, replace owners (partly fixed)](new-slow-upload-periods.md)
-- [Other clients' new fields starve a small bulk (open for slow transfers below 256 KiB)](new-small-bulk-starved-by-new-fields.md)
+- [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
+- [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
+- [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
+- [Uploads that are slow for all nodes, but not for the probe, replace owners](new-slow-upload-periods.md)
+- [Other clients' new fields starve a small bulk](new-small-bulk-starved-by-new-fields.md)
 - [Small differences in limits, aliases and options](new-small-limit-differences.md)
+- [A staged batch of one row waited 10 s behind a queued large upload](new-small-upload-waits-in-queue.md)
 - [Five unlisted differences from OpenSearch in writes and reads](new-small-write-differences.md)
 - [A pause of 1.5 s ended exports and scrolls](new-snapshot-lost-in-pause.md)
 - [A sole voter answered stale reads after a pause with a stopped clock](new-sole-voter-stale-read.md)
 - [Sorted scrolls deadlocked on their budget](new-sorted-scrolls-deadlock.md)
+- [A split deleted segments that a red shard had reported](new-split-deletes-restored-segments.md)
 - [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
-- [The limit of a split's factor ignores remembered deletes (open)](new-split-limit-ignores-deletes.md)
+- [A split with many remembered deletes exhausted the node's memory](new-split-limit-ignores-deletes.md)
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
+- [Two simulations of splits depended on their schedule](new-split-simulations-depend-on-their-schedule.md)
+- [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
+- [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
+- [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
 - [A standby could not prove the loss of overlapping batches](new-standby-position-lags.md)
 - [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
 - [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
+- [A store with many slow PUTs hid one node's PUT fault (open)](new-store-tail-hides-slow-node.md)
 - [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)
-- [Some searches ignored a field that a template had disabled (open)](new-stored-only-fields.md)
+- [Some searches ignored a field that a template had disabled (open for two kinds of search)](new-stored-only-fields.md)
+- [A new coordinator never replaced an owner without the store](new-storeless-owner-never-replaced.md)
 - [A task that was reported as ended changed rows after a partition](new-task-continues-after-partition.md)
 - [A node that had just restarted answered a change by query with "its node was removed"](new-task-on-restarted-node.md)
 - [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
@@ -261,6 +303,7 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [A file that was truncated while a shard loaded aborted the node](new-truncation-during-open-aborts.md)
 - [Two flipped bits cancelled in a payload's checksum (partly open)](new-two-bits-pass-payload-checksum.md)
 - [Writes that changed no row exhausted a node's memory, also at each restart](new-unchanged-rows-exhaust-memory.md)
+- [A `--memory-mib` that nothing enforces misled the quarantine (partly fixed)](new-unenforced-memory-limit.md)
 - [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
 - [An unused branch mapped a field of an object that its bulk added](new-unread-row-maps-unused-branch.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
@@ -270,6 +313,10 @@ Together, the fixes cost 19% more CPU on one node and 12% on three, and about 1.
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
+- [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
+- [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
 - [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)
+- [Queries missed an acknowledged write after a split's switch or a mapping change](new-write-before-published-definition.md)
+- [A coordinator with a stopped clock acknowledged a write to a deleted index (open if all voters are paused)](new-write-to-deleted-index-acknowledged.md)

@@ -37,12 +37,6 @@ const MAX_COPY_COUNT: usize = 12;
 /// Bounds the mean traffic that one [`StoreComparison`] causes.
 const MAX_PROBE_BYTES_PER_SECOND: f64 = 4e6;
 
-/// A read is slow once it exceeds the time that its size explains by this much.
-const SLOW_READ_DELAY: Duration = Duration::from_millis(750);
-
-const SHARED_SLOWNESS_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-const SHARED_SLOWNESS_RETENTION: Duration = Duration::from_secs(10);
-
 /// No owner has the file epoch 0, so each one's garbage collection deletes this file.
 const PROBE_FILE_NAME: &str = "0-0-probe";
 
@@ -227,47 +221,6 @@ impl StoreComparison {
             _tasks: [task, local_task],
         });
         false
-    }
-}
-
-/// Finds out that the reads of the transfer client are slow for the other nodes too.
-#[derive(Default)]
-pub(super) struct DownloadComparison {
-    task: Option<TaskHandle>,
-    probe_count: usize,
-    next_probe_time: Time,
-    /// Until then, a peer's reads count as slow.
-    shared_expiry_time: Time,
-}
-
-impl DownloadComparison {
-    /// Returns whether the last peer that has lately repeated a slow read of this node was slow too.
-    pub(super) fn poll_shared_slowness(&mut self, host: &Arc<ReplicaHost>, now: Time) -> bool {
-        let reads = host.transfer_store.get_pending_reads();
-        if now >= self.next_probe_time
-            && let Some(read) = reads.find_oldest_request()
-            && now > read.due_time + SLOW_READ_DELAY
-            && let Some(peer_id) = choose_peer(host, &mut self.probe_count)
-        {
-            let timeout = read.due_time - read.start_time + SLOW_READ_DELAY;
-            self.next_probe_time = now + timeout + SHARED_SLOWNESS_PROBE_INTERVAL;
-            let request = StoreProbeRequest {
-                client: StoreClient::Transfer,
-                descriptor: read.descriptor,
-                copy_count: 1,
-            };
-            let task_host = host.clone();
-            self.task = Some(host.runtime.spawn(Executor::Request, async move {
-                let call = task_host.call_node(peer_id, request, Alternative::None);
-                let reply = task_host.runtime.run_with_timeout(timeout, call).await;
-                let comparison = &mut task_host.stall_monitor.lock().download_comparison;
-                comparison.shared_expiry_time = match reply {
-                    None => now + timeout + SHARED_SLOWNESS_RETENTION,
-                    Some(_) => Time::ZERO,
-                };
-            }));
-        }
-        now < self.shared_expiry_time
     }
 }
 

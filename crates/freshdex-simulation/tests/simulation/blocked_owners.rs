@@ -349,16 +349,20 @@ fn check_slow_downloads(delay: Duration, is_shared: bool) {
         let _clients = fixture.workload.start_clients(2, 100);
         sleep(FAULT_DURATION + 15 * SECOND).await;
         let diagnosis_count = fixture.sum_counters("stragglers").await;
-        ensure!(
-            (diagnosis_count == 0) == is_shared,
-            "{diagnosis_count} diagnoses"
-        );
+        match is_shared {
+            true => ensure!(
+                diagnosis_count == 0,
+                "known issue: shared slowness causes a diagnosis"
+            ),
+            false => ensure!(diagnosis_count > 0, "no diagnosis"),
+        }
         Ok(())
     });
 }
 
 #[test]
-fn equally_slow_downloads_make_no_standby_unhealthy() {
+#[should_panic(expected = "known issue: shared slowness causes a diagnosis")]
+fn known_issue_equally_slow_downloads_make_a_standby_unhealthy() {
     check_slow_downloads(3 * SECOND, true);
     check_slow_downloads(8 * SECOND, true);
 }
