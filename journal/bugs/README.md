@@ -318,5 +318,6 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
 - [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)
+- [A deletion by query ignores a nested field's child behind a leading wildcard (open)](new-wildcard-misses-nested-child.md)
 - [Queries missed an acknowledged write after a split's switch or a mapping change](new-write-before-published-definition.md)
 - [A coordinator with a stopped clock acknowledged a write to a deleted index (open if all voters are paused)](new-write-to-deleted-index-acknowledged.md)
