@@ -9,4 +9,4 @@ accepted, and the first write to its index got 400. It is a regression of the [m
 
 **Test.** `marker_is_exempt_from_the_limits_of_a_path`.
 
-**Cost.** In such a mapping, a pattern that matches only a descendant, such as `*.name`, ignores it, as on `dd3df4c`.
+**Cost.** In such a mapping, each pattern that [may match a descendant](new-wildcard-misses-nested-child.md) is a 400.

@@ -48,15 +48,3 @@ class StoredOnlyFieldTest(unittest.TestCase):
     def test_stored_only_field_is_copied_to_an_unmapped_target(self) -> None:
         body = {"index_patterns": "logs", "mappings": {"properties": {"address": {"type": "ip", "copy_to": "all"}}}}
         self.check_field_is_found_or_refused(Request("PUT", "/_template/logs", body), {"address": "192.0.2.1"}, "all")
-
-    @expect_failure
-    def test_deletion_with_a_leading_wildcard_covers_a_child_of_a_nested_field(self) -> None:
-        body = {
-            "index_patterns": "logs",
-            "mappings": {"properties": {"offers": {"type": "nested", "include_in_root": True}}},
-        }
-        source = {"offers": [{"seller": "acme"}]}
-        connection = self.create_guarded_index(Request("PUT", "/_template/logs", body), source, "offers.seller")
-        query = {"bool": {"must_not": {"multi_match": {"query": "acme", "fields": ["*.seller"]}}}}
-        connection.send_request(Request("POST", "/logs/_delete_by_query", {"query": query}))
-        check_promise(connection.send_request(Request("GET", "/logs/_doc/1")).body["found"], True)

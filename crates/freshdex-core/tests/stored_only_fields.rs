@@ -2,6 +2,7 @@
 
 use freshdex_core::IndexDefinition;
 use freshdex_core::catalog::{IndexTemplate, TemplateKind, Templates};
+use freshdex_core::mapping::{parse_existing_definition, parse_index_definition};
 use serde_json::{Value, json};
 
 /// Creates an index with the properties `overrides`, from a composable template with `properties`.
@@ -66,6 +67,51 @@ fn pattern_covers_the_multi_field_of_a_stored_only_field() {
         let definition = create_from_template(json!({"client": mapping}), json!({}));
         assert!(definition.check_field_patterns(&["*.keyword"]).is_err());
         assert!(definition.check_field_patterns(&["*.raw"]).is_ok());
+    }
+}
+
+#[test]
+fn leading_wildcard_covers_the_unlisted_children_that_a_search_of_the_root_would_see() {
+    let nest = |mut parent: Value, child: Value| {
+        parent["type"] = "nested".into();
+        parent["properties"] = json!({"child": child});
+        parent
+    };
+    let leaf = json!({"type": "long"});
+    let copied_leaf = json!({"type": "long", "copy_to": "all"});
+    let in_parent = json!({"type": "nested", "include_in_parent": true});
+    let in_root = json!({"type": "nested", "include_in_root": "true"});
+    let closed = json!({"include_in_root": true, "dynamic": "strict"});
+    let deep = json!({"properties": {["a"; 18].join("."): {"properties": {"seller": leaf}}}});
+    for (mapping, is_refused) in [
+        (in_root.clone(), true),
+        (in_parent.clone(), true),
+        (nest(in_root.clone(), copied_leaf), true),
+        (nest(json!({}), in_root), true),
+        (nest(closed.clone(), json!({"dynamic": true})), true),
+        (nest(closed.clone(), deep), true),
+        (nest(closed, json!({"type": "object"})), false),
+        (nest(json!({}), in_parent), false),
+        (nest(json!({"include_in_root": false}), leaf), false),
+        (json!({"type": "ip"}), false),
+    ] {
+        let properties = json!({"offers": mapping, "all": {"type": "text"}});
+        let definition = create_from_template(properties, json!({}));
+        let body = format!(r#"{{"mappings":{}}}"#, definition.mappings_json);
+        for definition in [
+            definition.merge_mappings(&definition.mappings_json),
+            parse_index_definition("copy", body.as_bytes()),
+            parse_existing_definition("restored", body.as_bytes()),
+            Ok(definition),
+        ] {
+            let definition = definition.unwrap();
+            for pattern in ["*.seller", "o*ler"] {
+                let result = definition.check_field_patterns(&[pattern]);
+                assert_eq!(result.is_err(), is_refused, "{pattern} in {mapping}");
+            }
+            let other_patterns = ["offers_*.seller", "title*", "shop.*"];
+            assert!(definition.check_field_patterns(&other_patterns).is_ok());
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The fields of a template whose types cannot be searched here. The default templates of log shippers have some.
 
 use crate::json::{JsonMembers, JsonValue};
-use crate::mapping::{NewField, check_path_length, nest_dotted_names};
+use crate::mapping::{NewField, check_path_length, nest_dotted_names, parse_copy_targets};
 use crate::schema::FieldKind;
 use crate::{IndexDefinition, Result, Schema};
 
@@ -9,6 +9,8 @@ pub(super) const STORED_ONLY_TYPES: [&str; 4] = ["ip", "geo_point", "half_float"
 /// The property that distinguishes such a field from an object that the user has disabled. Every release ignores the
 /// properties of a disabled object.
 pub(crate) const MARKER_NAME: &str = "_stored_only";
+/// The property of a marker that stands for the descendants whose names it does not list.
+pub(super) const WILDCARD_NAME: &str = "*";
 const SOURCE_OBJECT_MAPPING: &str = r#"{"type":"object","dynamic":false}"#;
 const SOURCE_LEAF_MAPPING: &str = r#"{"type":"keyword","index":false,"doc_values":false}"#;
 
@@ -19,9 +21,10 @@ pub(super) fn has_stored_only_type(mapping: &JsonValue<'_>) -> bool {
 }
 
 /// Returns the disabled object that replaces `mapping`. Its marker has the names of the original's descendants,
-/// their `copy_to`, and `dynamic: true` for an object that would map new fields.
+/// their `copy_to`, and `dynamic: true` for an object that would map new fields. If a search of the root would see
+/// those fields, the object also has [`WILDCARD_NAME`].
 pub(super) fn create_stored_only_mapping<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
-    let marker = (MARKER_NAME.into(), copy_property_names(mapping));
+    let marker = (MARKER_NAME.into(), copy_property_names(mapping, true, true));
     JsonValue::Object(vec![
         ("type".into(), JsonValue::String("object".into())),
         ("enabled".into(), JsonValue::Boolean(false)),
@@ -29,7 +32,12 @@ pub(super) fn create_stored_only_mapping<'a>(mapping: &JsonValue<'a>) -> JsonVal
     ])
 }
 
-fn copy_property_names<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
+/// `is_dynamic` and `is_in_root` describe the parent of `mapping`.
+fn copy_property_names<'a>(
+    mapping: &JsonValue<'a>,
+    is_dynamic: bool,
+    is_in_root: bool,
+) -> JsonValue<'a> {
     let mut members = JsonMembers::new();
     if is_disabled(mapping) {
         return JsonValue::Object(members);
@@ -39,19 +47,53 @@ fn copy_property_names<'a>(mapping: &JsonValue<'a>) -> JsonValue<'a> {
             .find_member(key)
             .and_then(JsonValue::get_scalar_text)
     };
+    let is_dynamic =
+        get_text("dynamic").map_or(is_dynamic, |text| !matches!(text, "false" | "strict"));
+    let is_set =
+        |key| (mapping.find_member(key)).is_some_and(|flag| flag.expect_boolean(key) == Ok(true));
+    let is_in_root = match get_text("type") {
+        Some("nested") => is_set("include_in_root") || is_in_root && is_set("include_in_parent"),
+        _ => is_in_root,
+    };
+    let mut names = JsonMembers::new();
     if !matches!(get_text("type"), None | Some("object" | "nested")) {
         let targets = mapping.find_member("copy_to");
         members.extend(targets.map(|targets| ("copy_to".into(), targets.clone())));
-    } else if !matches!(get_text("dynamic"), Some("false" | "strict")) {
+    } else if is_dynamic {
         members.push(("dynamic".into(), JsonValue::Boolean(true)));
+        names.extend(is_in_root.then(|| (WILDCARD_NAME.into(), JsonValue::Object(Vec::new()))));
     }
     let children = (mapping.find_member("properties")).or_else(|| mapping.find_member("fields"));
     if let Some(JsonValue::Object(children)) = children {
-        let names =
-            (children.iter()).map(|(name, child)| (name.clone(), copy_property_names(child)));
-        members.push(("properties".into(), JsonValue::Object(names.collect())));
+        names.retain(|(wildcard, _)| children.iter().all(|(name, _)| name != wildcard));
+        names.extend(children.iter().map(|(name, child)| {
+            (
+                name.clone(),
+                copy_property_names(child, is_dynamic, is_in_root),
+            )
+        }));
+    }
+    if !names.is_empty() {
+        members.push(("properties".into(), JsonValue::Object(names)));
     }
     JsonValue::Object(members)
+}
+
+/// Returns a marker that lists no names, and covers each descendant and each `copy_to` target of `marker_json`.
+pub(crate) fn create_wildcard_marker(marker_json: &str) -> JsonValue<'static> {
+    let targets = (parse_copy_targets(marker_json).into_iter())
+        .map(|target| JsonValue::String(target.into()));
+    let wildcard = JsonValue::Object(vec![(
+        "copy_to".into(),
+        JsonValue::Array(targets.collect()),
+    )]);
+    JsonValue::Object(vec![
+        ("dynamic".into(), JsonValue::Boolean(true)),
+        (
+            "properties".into(),
+            JsonValue::Object(vec![(WILDCARD_NAME.into(), wildcard)]),
+        ),
+    ])
 }
 
 pub(super) fn is_disabled(mapping: &JsonValue<'_>) -> bool {
@@ -110,7 +152,8 @@ pub(super) fn map_copy_sources(mappings: &mut JsonValue<'_>, schema: &Schema) ->
 /// Returns the mapping of the leaves within `marker` that copy to a field of `schema`, if there are any.
 fn create_copy_source<'a>(marker: &JsonValue<'a>, schema: &Schema) -> Option<JsonValue<'a>> {
     let Some(targets) = marker.find_member("copy_to") else {
-        let sources = Vec::from_iter(list_properties(marker).filter_map(|(name, child)| {
+        let children = list_properties(marker).filter(|(name, _)| *name != WILDCARD_NAME);
+        let sources = Vec::from_iter(children.filter_map(|(name, child)| {
             Some((name.to_owned().into(), create_copy_source(child, schema)?))
         }));
         let sources = (!sources.is_empty()).then_some(JsonValue::Object(sources))?;

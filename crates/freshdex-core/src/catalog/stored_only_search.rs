@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Templates;
 use super::stored_only::{
-    MARKER_NAME, STORED_ONLY_TYPES, find_marker, is_disabled, list_properties,
+    MARKER_NAME, STORED_ONLY_TYPES, WILDCARD_NAME, find_marker, is_disabled, list_properties,
 };
 use crate::json::JsonValue;
 use crate::mapping::{NewField, check_path_length};
@@ -23,6 +23,8 @@ const SAMPLE_VALUES: [&str; 4] = [r#""a""#, "1", "1.5", "{}"];
 pub struct StoredOnlyFields {
     /// The `copy_to` targets of each field and of each of its descendants, by path.
     copy_targets: BTreeMap<String, Vec<String>>,
+    /// Those of the paths that can have descendants whose names their marker does not list.
+    wildcard_paths: BTreeSet<String>,
     /// Whether one of them is an object to whose new fields the dynamic templates would apply.
     has_dynamic_object: bool,
     /// The disabled objects that may be stored-only fields without a marker.
@@ -98,6 +100,14 @@ fn find_covered_path<'p>(
     })
 }
 
+/// Returns whether one of `patterns` can match `path`, or a descendant with any name.
+fn may_cover_descendant(patterns: &[impl AsRef<str>], path: &str) -> bool {
+    (patterns.iter().map(AsRef::as_ref)).any(|pattern| match pattern.split_once('*') {
+        Some((prefix, _)) => path.starts_with(prefix) || is_below(prefix, path),
+        None => pattern == path || is_below(pattern, path),
+    })
+}
+
 fn describe_types() -> String {
     format!("the type [{}]", STORED_ONLY_TYPES.join("] or ["))
 }
@@ -128,6 +138,8 @@ impl StoredOnlyFields {
     fn add_marker(&mut self, path: String, marker: &JsonValue<'_>) {
         self.has_dynamic_object |= marker.find_member("dynamic").is_some();
         for (name, child) in list_properties(marker) {
+            self.wildcard_paths
+                .extend((name == WILDCARD_NAME).then(|| path.clone()));
             self.add_marker(format!("{path}.{name}"), child);
         }
         let targets = (marker.find_member("copy_to").into_iter())
@@ -149,12 +161,7 @@ impl StoredOnlyFields {
 
     /// Iterates over the unmarked objects that one of `patterns` may cover. The names of their descendants are unknown.
     fn list_unmarked_paths(&self, patterns: &[impl AsRef<str>]) -> impl Iterator<Item = &String> {
-        self.unmarked_paths.iter().filter(|path| {
-            (patterns.iter().map(AsRef::as_ref)).any(|pattern| match pattern.split_once('*') {
-                Some((prefix, _)) => path.starts_with(prefix) || is_below(prefix, path),
-                None => pattern == *path || is_below(pattern, path),
-            })
-        })
+        (self.unmarked_paths.iter()).filter(|path| may_cover_descendant(patterns, path))
     }
 
     /// Adds the unmarked objects that `templates` would make stored-only in a new index named `index_name`.
@@ -181,9 +188,12 @@ impl StoredOnlyFields {
         Ok(())
     }
 
-    /// Fails if one of `patterns` matches a stored-only field, or names a path below one.
+    /// Fails if one of `patterns` matches a stored-only field, or may match a path below one.
     pub fn check_search(&self, patterns: &[impl AsRef<str>]) -> Result<()> {
-        find_covered_path(self.copy_targets.keys(), patterns).map_or(Ok(()), |path| {
+        let path = (self.wildcard_paths.iter())
+            .find(|path| may_cover_descendant(patterns, path))
+            .or_else(|| find_covered_path(self.copy_targets.keys(), patterns));
+        path.map_or(Ok(()), |path| {
             Err(Error::invalid_request(format!(
                 "searching field [{path:.300}] is not supported: it is only stored, because a template gave it {}; \
                  name the searchable fields instead",

@@ -250,7 +250,7 @@ impl DynamicRules {
 }
 
 /// Returns the `copy_to` targets of a field's mapping and of its properties.
-pub(super) fn parse_copy_targets(mapping_json: &str) -> Vec<String> {
+pub(crate) fn parse_copy_targets(mapping_json: &str) -> Vec<String> {
     let mut targets = Vec::new();
     if mapping_json.contains("copy_to")
         && let Ok(root) = JsonValue::parse_text(mapping_json)

@@ -11,6 +11,7 @@ mod version_1;
 use std::time::Duration;
 
 pub use self::dynamic::DynamicRules;
+pub(crate) use self::dynamic::parse_copy_targets;
 pub use self::field::parse_vector_space;
 pub use self::new_fields::NewField;
 use self::properties::SchemaBuilder;

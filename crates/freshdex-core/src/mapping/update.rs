@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::properties::{SchemaBuilder, get_type_name};
 use super::{MAX_MAPPINGS_BYTES, NewField, check_mappings_size, create_conflict_error, join_path};
+use crate::catalog::stored_only::{MARKER_NAME, create_wildcard_marker};
 use crate::date::DateFormat;
 use crate::json::{JsonMembers, JsonValue};
 use crate::{IndexDefinition, Result, Schema};
@@ -150,10 +151,11 @@ pub(crate) fn nest_dotted_names(path: &str, mapping: &mut JsonValue<'_>) -> Resu
     let mut nested = JsonMembers::new();
     for (key, mut child) in std::mem::take(properties) {
         let child_path = join_path(path, &key);
-        if is_disabled && key == crate::catalog::stored_only::MARKER_NAME {
+        if is_disabled && key == MARKER_NAME {
             // A marker must not make its template invalid, so it loses its names if one exceeds the limits of a path.
+            let marker_json = child.to_string();
             if nest_dotted_names(&child_path, &mut child).is_err() {
-                child = JsonValue::Object(Vec::new());
+                child = create_wildcard_marker(&marker_json);
             }
         } else {
             super::properties::check_path_length(&child_path)?;

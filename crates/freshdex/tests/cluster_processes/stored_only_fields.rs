@@ -123,6 +123,51 @@ async fn change_by_query_refuses_a_target_that_lacks_stored_only_values() -> Res
 }
 
 #[tokio::test]
+async fn round_trip_of_a_mapping_keeps_the_guards_of_its_markers() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let deep_path = ["a"; 19].join(".");
+    let properties = json!({
+        "offers": {"type": "nested", "include_in_root": true},
+        "client.address": {"type": "ip", "copy_to": ["all", "unmapped"]},
+        "deep": {"type": "nested", "properties": {deep_path: {"type": "text", "copy_to": "notes"}}},
+        "all": {"type": "text"}, "notes": {"type": "text"},
+    });
+    put_template(client, json!({"properties": properties})).await?;
+    let source = json!({"offers": [{"seller": "acme"}]});
+    client.post_json("/logs/_doc", source).await?;
+    let mappings = &client.get_json("/logs/_mapping").await?["logs"]["mappings"];
+    let body = json!({"mappings": mappings});
+    for path in ["/logs/_mapping", "/logs", "/logs?restore=true"] {
+        if path == "/logs/_mapping" {
+            client.send_request(Method::PUT, path, mappings).await?;
+        } else {
+            client.send_request(Method::DELETE, "/logs", "").await?;
+            client.send_request(Method::PUT, path, &body).await?;
+        }
+        (client.send_request(Method::DELETE, "/_template/*", "")).await?;
+        let pattern_query = json!({"multi_match": {"query": "acme", "fields": "*.seller"}});
+        assert!(is_query_refused(client, "_search", &pattern_query).await);
+        for query in [
+            pattern_query,
+            json!({"exists": {"field": "*.seller"}}),
+            json!({"exists": {"field": "client"}}),
+            json!({"exists": {"field": "unmapped"}}),
+            json!({"exists": {"field": "notes"}}),
+        ] {
+            assert!(
+                is_query_refused(client, "_delete_by_query", &query).await,
+                "{path}: {query}"
+            );
+        }
+        let query = json!({"exists": {"field": "title"}});
+        assert!(!is_query_refused(client, "_update_by_query", &query).await);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn index_without_markers_keeps_rows_with_stored_only_values() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
