@@ -1,4 +1,4 @@
-# Some searches ignored a field that a template had disabled (open for two kinds of search)
+# Some searches ignored a field that a template had disabled (open for two kinds of search and one of change)
 
 **Found by** a comparison of the docs' promises. `exists` on the parent of a `geo_point` matched nothing, so its `must_not` matched every row.
 A sort with `unmapped_type` did not sort. Other queries and aggregations got a 400 that called the field unmapped.
@@ -24,18 +24,24 @@ a change by query that searches the target is a 400. So is one with `*` in `mult
 
 **Three further deletes.** The fields tester found that the guard took `{name}` in a target literally, and knew no multi-fields of an unmapped target. Such a target now covers each field that it can name,
 and the multi-fields that a value would add. Sending back the result of `GET _mapping` also left the trace of a user's own object, after which the templates were not read.
-They now decide for each object that has ever lacked that trace. Without its template, such a request still ends the guard, because it equals the documented remedy.
+They now decide for each object that has ever lacked that trace.
+
+**Without the template.** Such a request still ended the guard, because it equaled the documented remedy. Repeating a disabled object now leaves no trace, and the remedy is an explicit `dynamic: false`,
+which no derived mapping has and which an export keeps. An unmarked object has also lost its `copy_to`, so a change with `must_not` is a 400 if it searches a target of the mapping's other fields.
+Without a negation, missing values only keep rows from matching. A marker survives `PUT _mapping`, a new index and a restore. A new index that is created with an unmarked mapping has the user's own disabled object, as in OpenSearch.
 
 **Tests.** `search_of_a_stored_only_field_names_the_unsupported_types`, `search_of_a_stored_only_field_fails_in_an_index_without_markers`,
 `search_ignores_an_object_that_the_user_has_disabled`, and `stored_only_fields.rs` of the process tests.
 
 **Open for older indexes without their template.** The mapping of such an index equals that of a user's own disabled object, and has lost its `copy_to`, so no rule is right for
-both. Searches through a parent ignore the values, and a change by query cannot know that a field was a target.
-After the whole mapping is sent back, `_delete_by_query` deletes rows that have the values: `test_mapping_round_trip_keeps_the_guard_of_an_unmarked_field_without_its_template` is the expected failure.
+both. Searches through a parent ignore the values, and a change by query cannot know a target that has no other source:
+`test_deletion_covers_the_target_of_only_an_unmarked_field_without_its_template` is the expected failure. Any field can be one, so the only complete guard refuses every `must_not`.
+That would hit each restored index with a disabled object, and each new one whose dynamic template disables an object, because their schemas are the same.
 
 **Open for searches of a target without the copy.** The target is often the main text field of its index and has its other sources' values, so a 400 would
 break searches that work on `dd3df4c`. A schema cannot hold a copy to an unmapped field. `tests/known_issues/test_stored_only_fields.py` shows both.
 
 **Cost.** A search with a field pattern parses the mapping of an index with markers or unmarked objects, and fetches the templates if it may cover one of the latter; not measured.
-A change by query that covers a user's own `{"type": "object", "enabled": false}` in an older or restored index, or from a dynamic template, is a 400 until `PUT _mapping` repeats it.
+A change by query that covers a user's own `{"type": "object", "enabled": false}` in an older or restored index, or from a dynamic template, is a 400 until `PUT _mapping` gives it `dynamic: false`.
+So is one with `must_not` that searches a `copy_to` target in such an index.
 A copied value must fit its target: an object or array form of a `geo_point` with `copy_to` is a 400 in OpenSearch 3.5, and the object form now is here.

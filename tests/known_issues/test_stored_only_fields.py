@@ -8,7 +8,7 @@ from pathlib import Path
 from expected_failure import check_promise, expect_failure
 from servers import Connection, Json, Request, run_freshdex
 
-# An earlier release derives this mapping from a template with an `ip` field.
+# An earlier release derives this mapping from a template with an `ip` field, also if that has `copy_to: addresses`.
 RESTORE_REQUEST = Request(
     "PUT", "/logs?restore=true", {"mappings": {"properties": {"geoip.ip": {"type": "object", "enabled": False}}}}
 )
@@ -37,11 +37,9 @@ class StoredOnlyFieldTest(unittest.TestCase):
         self.check_field_is_found_or_refused(RESTORE_REQUEST, {"geoip": {"ip": "192.0.2.1"}}, "geoip")
 
     @expect_failure
-    def test_mapping_round_trip_keeps_the_guard_of_an_unmarked_field_without_its_template(self) -> None:
+    def test_deletion_covers_the_target_of_only_an_unmarked_field_without_its_template(self) -> None:
         connection = self.create_guarded_index(RESTORE_REQUEST, {"geoip": {"ip": "192.0.2.1"}}, "geoip")
-        mappings = connection.send_request(Request("GET", "/logs/_mapping")).body["logs"]["mappings"]
-        self.assertEqual(connection.send_request(Request("PUT", "/logs/_mapping", mappings)).status, 200)
-        connection.send_request(create_missing_field_request("_delete_by_query", "geoip"))
+        connection.send_request(create_missing_field_request("_delete_by_query", "addresses"))
         check_promise(connection.send_request(Request("GET", "/logs/_doc/1")).body["found"], True)
 
     @expect_failure

@@ -46,7 +46,7 @@ fn parse_selection(
     patterns.extend(search.searches_all_fields.then(|| "*".to_owned()));
     let mut fields = StoredOnlyFields::from_definition(definition)?;
     fields.add_template_fields(templates, &definition.name)?;
-    fields.check_change(&definition.schema, &patterns, |schema| {
+    fields.check_change(definition, &search.request.query, &patterns, |schema| {
         parse_body(schema).map(drop)
     })?;
     Ok(search)

@@ -10,7 +10,8 @@ use super::stored_only::{
     MARKER_NAME, STORED_ONLY_TYPES, WILDCARD_NAME, find_marker, is_disabled, list_properties,
 };
 use crate::json::JsonValue;
-use crate::mapping::{NewField, check_path_length};
+use crate::mapping::{NewField, check_path_length, parse_copy_targets};
+use crate::query::Query;
 use crate::schema::{Dynamic, FieldKind, ObjectMapping};
 use crate::source_filter::matches_wildcard;
 use crate::{Error, IndexDefinition, Result, Schema};
@@ -31,12 +32,12 @@ pub struct StoredOnlyFields {
     unmarked_paths: BTreeSet<String>,
 }
 
-/// Returns whether `object` is disabled, and not by a request to this release.
+/// Returns whether `object` is disabled, but not by a request to this release, and has no `dynamic` to confirm that.
 fn is_undeclared(object: &ObjectMapping) -> bool {
     !object.is_enabled && object.dynamic.is_none()
 }
 
-/// Iterates over the objects that are or were undeclared. A client also declares one by sending back its whole mapping.
+/// Iterates over the objects that are or were undeclared.
 fn list_undeclared_paths(schema: &Schema) -> impl Iterator<Item = &String> {
     let previous_objects = (schema.changes.iter().flat_map(|change| &change.objects))
         .filter_map(|(path, object)| Some((path, object.as_ref()?)));
@@ -106,6 +107,10 @@ fn may_cover_descendant(patterns: &[impl AsRef<str>], path: &str) -> bool {
         Some((prefix, _)) => path.starts_with(prefix) || is_below(prefix, path),
         None => pattern == path || is_below(pattern, path),
     })
+}
+
+fn has_negation(clause: &Query) -> bool {
+    matches!(clause, Query::Bool(query) if !query.must_not.is_empty())
 }
 
 fn describe_types() -> String {
@@ -202,66 +207,50 @@ impl StoredOnlyFields {
         })
     }
 
-    /// Like [`Self::check_search`], for a change by query. That must not depend on an unmarked object either, nor on a
+    /// Like [`Self::check_search`], for a change by `query`. That must not depend on an unmarked object either, nor on a
     /// `copy_to` target that lacks stored-only values. `parse_search` parses its valid search with another schema.
     pub fn check_change(
         &self,
-        schema: &Schema,
+        definition: &IndexDefinition,
+        query: &Query,
         patterns: &[impl AsRef<str>],
-        parse_search: impl FnOnce(&Schema) -> Result<()>,
+        parse_search: impl Fn(&Schema) -> Result<()>,
     ) -> Result<()> {
         self.check_search(patterns)?;
-        if let Some(path) = (self.list_unmarked_paths(patterns))
-            .find(|&path| schema.objects.get(path).is_some_and(is_undeclared))
-        {
+        let schema = &definition.schema;
+        let is_unconfirmed = |path: &&String| schema.objects.get(*path).is_some_and(is_undeclared);
+        let create_unmarked_error = |action: &str, path: &str| {
+            Error::invalid_request(format!(
+                "a change by query must not {action} the disabled object [{path:.300}], because a template may have given it {}; \
+                 name other fields instead, or give it [enabled: false] and [dynamic: false] in [PUT _mapping] to ignore its values",
+                describe_types()
+            ))
+        };
+        if let Some(path) = self.list_unmarked_paths(patterns).find(is_unconfirmed) {
+            return Err(create_unmarked_error("cover", path));
+        }
+        let targets = self.list_incomplete_targets(schema);
+        if may_search_targets(schema, targets.clone(), patterns, &parse_search)? {
             return Err(Error::invalid_request(format!(
-                "a change by query must not cover the disabled object [{path:.300}], because a template may have given it {}; \
-                 name the searchable fields instead, or repeat its [enabled: false] in [PUT _mapping] to ignore its values",
+                "a change by query must not search the [copy_to] targets [{:.300}], which lack the values of a template's fields of {}",
+                Vec::from_iter(targets).join(", "),
                 describe_types()
             )));
         }
-        let mut targets = self.list_incomplete_targets(schema);
-        if targets.is_empty() {
-            return Ok(());
-        }
-        let error = Error::invalid_request(format!(
-            "a change by query must not search the [copy_to] targets [{:.300}], which lack the values of a template's fields of {}",
-            Vec::from_iter(targets.iter().cloned()).join(", "),
-            describe_types()
-        ));
-        let mut restricted_schema = schema.clone();
-        for target in targets.clone() {
-            let target_pattern = target.replace("{name}", "*").replace("{dynamic_type}", "*");
-            if target_pattern == target {
-                continue;
-            }
-            if (patterns.iter()).any(|pattern| may_overlap(pattern.as_ref(), &target_pattern)) {
-                return Err(error);
-            }
-            let names = schema.fields.iter().map(|field| &field.name);
-            targets.extend(
-                names
-                    .filter(|name| matches_wildcard(&target_pattern, name))
-                    .cloned(),
-            );
-            // An unmapped field may be such a target too.
-            restricted_schema.objects.entry(String::new()).or_default();
-            (restricted_schema.objects.values_mut())
-                .for_each(|object| object.dynamic = Some(Dynamic::Strict));
-        }
-        for field in predict_fields(&mut schema.clone(), &targets)? {
-            let mapping = JsonValue::parse_text(&field.mapping_json)?;
-            if let Some(JsonValue::Object(multi_fields)) = mapping.find_member("fields") {
-                targets.extend(
-                    (multi_fields.iter()).map(|(name, _)| format!("{}.{name}", field.path)),
-                );
+        // An unmarked object has lost its `copy_to`. Missing values add matches only below a negation.
+        if let Some(path) = self.unmarked_paths.iter().find(is_unconfirmed)
+            && query.contains_clause(has_negation)
+        {
+            let mut targets = schema.dynamic_rules.list_copy_targets();
+            targets.extend(parse_copy_targets(&definition.mappings_json));
+            targets.retain(|target| check_path_length(target).is_ok());
+            if may_search_targets(schema, targets, patterns, &parse_search)? {
+                let action =
+                    "have both [must_not] and a [copy_to] target that can lack the values of";
+                return Err(create_unmarked_error(action, path));
             }
         }
-        disable_fields(&mut restricted_schema, &mut targets);
-        match find_covered_path(&targets, patterns) {
-            None => parse_search(&restricted_schema).map_err(|_| error),
-            Some(_) => Err(error),
-        }
+        Ok(())
     }
 
     /// Returns the `copy_to` targets to which `schema` does not copy the values of some stored-only source.
@@ -284,6 +273,49 @@ impl StoredOnlyFields {
         incomplete_targets.retain(|target| check_path_length(target).is_ok());
         incomplete_targets
     }
+}
+
+/// Returns whether the search with `patterns` that `parse_search` parses may use one of the `copy_to` targets `targets`.
+fn may_search_targets(
+    schema: &Schema,
+    mut targets: BTreeSet<String>,
+    patterns: &[impl AsRef<str>],
+    parse_search: impl Fn(&Schema) -> Result<()>,
+) -> Result<bool> {
+    if targets.is_empty() {
+        return Ok(false);
+    }
+    let mut restricted_schema = schema.clone();
+    for target in targets.clone() {
+        let target_pattern = target.replace("{name}", "*").replace("{dynamic_type}", "*");
+        if target_pattern == target {
+            continue;
+        }
+        if (patterns.iter()).any(|pattern| may_overlap(pattern.as_ref(), &target_pattern)) {
+            return Ok(true);
+        }
+        let names = schema.fields.iter().map(|field| &field.name);
+        targets.extend(
+            names
+                .filter(|name| matches_wildcard(&target_pattern, name))
+                .cloned(),
+        );
+        // An unmapped field may be such a target too.
+        restricted_schema.objects.entry(String::new()).or_default();
+        (restricted_schema.objects.values_mut())
+            .for_each(|object| object.dynamic = Some(Dynamic::Strict));
+    }
+    for field in predict_fields(&mut schema.clone(), &targets)? {
+        let mapping = JsonValue::parse_text(&field.mapping_json)?;
+        if let Some(JsonValue::Object(multi_fields)) = mapping.find_member("fields") {
+            targets.extend((multi_fields.iter()).map(|(name, _)| format!("{}.{name}", field.path)));
+        }
+    }
+    disable_fields(&mut restricted_schema, &mut targets);
+    Ok(
+        find_covered_path(&targets, patterns).is_some()
+            || parse_search(&restricted_schema).is_err(),
+    )
 }
 
 /// Changes `schema` so that no search can name one of `paths`, and adds their multi-fields to those.

@@ -176,6 +176,8 @@ impl<'a> SchemaBuilder<'a> {
 
     fn add_object(&mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
         let mut object = self.schema.objects.get(path).copied().unwrap_or_default();
+        // A client that repeats a disabled object may only be sending back the result of `GET _mapping`.
+        let was_enabled = object.is_enabled;
         object.dynamic = parse_dynamic(mapping)?.or(object.dynamic);
         for (key, value) in mapping.expect_object(path)? {
             match key {
@@ -184,7 +186,7 @@ impl<'a> SchemaBuilder<'a> {
                 _ => return Err(create_unsupported_error(key, path)),
             }
         }
-        if self.is_declared && !object.is_enabled && mapping.find_member("enabled").is_some() {
+        if self.is_declared && was_enabled && !object.is_enabled {
             object.dynamic.get_or_insert(Dynamic::False);
         }
         self.set_object(path, object)?;

@@ -215,6 +215,34 @@ async fn index_without_markers_keeps_rows_with_stored_only_values() -> Result<()
 }
 
 #[tokio::test]
+async fn index_without_markers_or_templates_keeps_its_guards_after_a_round_trip() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties = json!({
+        "geoip.ip": {"type": "object", "enabled": false}, "all": {"type": "text"},
+        "message": {"type": "text", "copy_to": "all"},
+    });
+    restore_index(client, json!({"properties": properties})).await?;
+    let source = json!({"geoip": {"ip": "192.0.2.1"}, "message": "login"});
+    client.post_json("/logs/_doc/1", source).await?;
+    let mappings = &client.get_json("/logs/_mapping").await?["logs"]["mappings"];
+    (client.send_request(Method::PUT, "/logs/_mapping", mappings)).await?;
+    for (query, is_refused) in [
+        (json!({"exists": {"field": "geoip"}}), true),
+        (json!({"match": {"all": "192.0.2.1"}}), true),
+        (json!({"match": {"message": "login"}}), false),
+    ] {
+        let actual = is_query_refused(client, "_delete_by_query", &query).await;
+        assert_eq!(actual, is_refused, "{query}");
+    }
+    let body = json!({"query": {"match": {"all": "login"}}});
+    let response = client.post_json("/logs/_delete_by_query", body).await?;
+    assert_eq!(response["deleted"], 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn change_by_query_refuses_an_incomplete_target_with_a_placeholder() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
@@ -256,7 +284,12 @@ async fn change_by_query_ignores_an_object_that_the_user_has_disabled() -> Resul
     let mappings = json!({"properties": {"client.raw": {"type": "object", "enabled": false}}});
     let query = json!({"exists": {"field": "client"}});
     restore_index(client, mappings.clone()).await?;
-    (client.send_request(Method::PUT, "/logs/_mapping", &mappings)).await?;
+    let confirmation = json!({"properties": {"client.raw": {"enabled": false, "dynamic": false}}});
+    (client.send_request(Method::PUT, "/logs/_mapping", confirmation)).await?;
+    assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    let exported = client.get_json("/logs/_mapping").await?["logs"]["mappings"].take();
+    client.send_request(Method::DELETE, "/logs", "").await?;
+    restore_index(client, exported).await?;
     assert!(!is_query_refused(client, "_delete_by_query", &query).await);
     client.send_request(Method::DELETE, "/logs", "").await?;
     (client.send_request(Method::PUT, "/logs", json!({"mappings": mappings}))).await?;
