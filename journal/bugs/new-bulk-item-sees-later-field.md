@@ -14,7 +14,7 @@ all of those only in the spelling of a dotted key with `null` or `[]`. Of 1,400 
 **Dotted keys.** A script sees a dotted key as a path once its object has fields, also if a later item has added those. Apply has one schema per batch, so the right result needs either several
 batches, which ends the bulk's common commit, or a schema version in each logged operation. The script is refused instead (`write/script_results.rs`): if a later item adds a field below a member that it uses,
 its row is read, and the dry runs before and after the change are compared. If the resulting rows differ in more than the spelling of keys, the item gets 429, or 409 if a later item has its `_id`.
-A script beyond the limits of the dry run is not compared. The first attempt left the refused operation in the batch, which the test caught:
+A script beyond the limits of the dry run is [refused too](new-script-comparison-has-gaps.md). The first attempt left the refused operation in the batch, which the test caught:
 `script_is_refused_only_if_the_object_of_a_later_item_changes_its_result`.
 
 **Regression.** The fields tester found that a scripted upsert that is a `noop` alone created its row if its bulk added any field. Its input was then sent without nesting its dotted keys, so apply ran

@@ -11,6 +11,7 @@ use freshdex_core::json::{JsonReader, JsonValue};
 
 use super::Action;
 use super::dry_run::{Evaluation, ItemRequest, Outcome, UpdateParts, UpsertResult};
+use super::script_results::RowHash;
 use crate::error::ApiError;
 
 /// The result of an item that had an unmapped value.
@@ -80,7 +81,7 @@ pub struct ItemDecisions {
     /// Those of the current parse.
     tentative: BTreeMap<usize, Decision>,
     /// The hash of the row after each script that precedes a new field of one of its objects.
-    pub(super) row_hashes: BTreeMap<usize, u64>,
+    pub(super) row_hashes: BTreeMap<usize, RowHash>,
 }
 
 impl ItemDecisions {

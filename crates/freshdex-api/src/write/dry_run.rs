@@ -18,7 +18,7 @@ use freshdex_script::{Interpreter, RowMetadata};
 use parking_lot::Mutex;
 
 use super::patch_merger::PatchMerger;
-use super::script_results::hash_source;
+use super::script_results::{RowHash, hash_source};
 use super::{Action, InlineScript, RowRequest, validate_document};
 
 /// After this many bytes of rows and of scripts' work, the further items of a batch are evaluated without sources.
@@ -122,16 +122,19 @@ pub(super) struct Evaluation {
 }
 
 impl Evaluation {
-    /// Returns a hash of the row after the item, if its source is known.
-    pub fn hash_row(&self) -> Option<u64> {
+    /// Returns a hash of the row after the item.
+    pub fn hash_row(&self, schema: &Schema) -> RowHash {
         let source = match &self.new_state {
-            RowState::Unknown => return None,
-            RowState::Missing { .. } => JsonValue::Null,
-            RowState::Exists(row) => {
-                JsonValue::parse_source(decode_text(&row.source_json).ok()?).ok()?
-            }
+            _ if matches!(self.outcome, Outcome::Refused) => return RowHash::NotApplied,
+            RowState::Unknown => None,
+            RowState::Missing { .. } => Some(JsonValue::Null),
+            RowState::Exists(row) => decode_text(&row.source_json)
+                .and_then(JsonValue::parse_source)
+                .ok(),
         };
-        Some(hash_source(&source))
+        source.map_or(RowHash::Unknown, |source| {
+            RowHash::Known(hash_source(schema, &source))
+        })
     }
 
     /// Returns whether there is no row after the item.

@@ -20,7 +20,7 @@ use freshdex_script::Script;
 use super::batch::SourceError;
 use super::decisions::{Decision, ItemDecisions};
 use super::dry_run::{DryRun, Evaluation, ItemRequest, Outcome, StoredRows, UpdateParts};
-use super::script_results::ScriptResults;
+use super::script_results::{RowHash, ScriptResults};
 use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
 use super::{Action, InlineScript, RowRequest};
 
@@ -83,10 +83,7 @@ impl NewFields {
         let previous = (self.dry_run.as_ref()).map(|dry_run| &dry_run.stored_rows.request);
         let keys = (self.script_results.list_affected_runs()).map(|run| run.key.clone());
         self.row_request.as_mut()?.keys.extend(keys);
-        let request = (self.row_request)
-            .take_if(|request| !request.keys.is_empty() && previous != Some(request))?;
-        self.decisions.row_hashes.clear();
-        Some(request)
+        (self.row_request).take_if(|request| !request.keys.is_empty() && previous != Some(request))
     }
 
     /// Is called once the cluster has received `documents`. The next parse then keeps the results of this one.
@@ -166,17 +163,18 @@ impl NewFields {
         }
     }
 
-    /// Fails if the script of `item` had another result without the fields of the later items.
+    /// Fails if the script of `item` may have had another result without the fields of the later items.
     fn check_script_result(
         &self,
+        schema: &Schema,
         item: ItemRequest<'_>,
         evaluation: &Evaluation,
     ) -> Result<(), SourceError> {
         if let Some(&expected) = self.decisions.row_hashes.get(&self.item_position)
-            && evaluation.hash_row().is_some_and(|hash| hash != expected)
+            && (expected == RowHash::Unknown || evaluation.hash_row(schema) != expected)
         {
             let reason = format!(
-                "[{}]: the script was not applied, because a later item of the bulk has mapped the object of a dotted key, which changes its result; repeat it",
+                "[{}]: the script was not applied, because a later item of the bulk has mapped a field of an object that it uses, which can change its result for a dotted key; repeat it",
                 item.key
             );
             return Err(SourceError::Item(Error::overloaded(reason).into()));
@@ -232,7 +230,7 @@ impl NewFields {
         let evaluation =
             (dry_run.as_mut()).map(|dry_run| dry_run.evaluate_item(current_schema, item));
         if let Some(evaluation) = &evaluation {
-            self.check_script_result(item, evaluation)?;
+            self.check_script_result(current_schema, item, evaluation)?;
         }
         if let Some((request, dry_run)) = self.row_request.as_mut().zip(dry_run.as_ref())
             && dry_run.has_skipped_script
@@ -310,7 +308,8 @@ impl NewFields {
                     dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
             }
             if let Some(run) = self.script_results.find_current_run(self.item_position) {
-                run.row_hash = evaluation.hash_row();
+                run.row_hash =
+                    Some(evaluation.hash_row(self.extended_schema.as_deref().unwrap_or(schema)));
             }
             dry_run.record_item(item, evaluation);
         }

@@ -7,16 +7,27 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
-use freshdex_core::mapping::NewField;
+use freshdex_core::mapping::{NewField, check_path_length};
 use freshdex_script::Script;
+
+/// What a dry run knows about the row after a script.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RowHash {
+    /// The limits of the dry run have kept the script from running.
+    Unknown,
+    /// The row is missing, or the condition fails.
+    NotApplied,
+    Known(u64),
+}
 
 pub(super) struct ScriptRun {
     pub item_position: usize,
     pub key: String,
     script: Arc<Script>,
-    /// The hash of the row after the script, if a dry run has computed that.
-    pub row_hash: Option<u64>,
+    /// `None` unless a dry run has recorded the item.
+    pub row_hash: Option<RowHash>,
 }
 
 #[derive(Default)]
@@ -56,24 +67,53 @@ impl ScriptResults {
     }
 }
 
-/// Returns a hash that depends neither on the order of keys nor on whether a path is dotted or nested.
-pub(super) fn hash_source(value: &JsonValue<'_>) -> u64 {
-    hash_value(value, DefaultHasher::new())
+/// Returns a hash that does not depend on the order of keys, nor on whether a path is dotted or nested where a new
+/// field of `schema` could nest it.
+pub(super) fn hash_source(schema: &Schema, value: &JsonValue<'_>) -> u64 {
+    hash_value(schema, &mut String::new(), value, DefaultHasher::new())
 }
 
-/// `hasher` has received the path of `value`.
-fn hash_value(value: &JsonValue<'_>, mut hasher: DefaultHasher) -> u64 {
+/// Returns whether `schema` has or can get fields below `path`.
+fn may_have_fields(schema: &Schema, path: &str) -> bool {
+    (schema.objects.get(path)).map_or_else(
+        || schema.choose_placeholder(path, "keyword").is_some(),
+        |object| object.is_enabled,
+    )
+}
+
+/// `prefix` is the path of `value` with a trailing dot, and `hasher` has received that path.
+fn hash_value(
+    schema: &Schema,
+    prefix: &mut String,
+    value: &JsonValue<'_>,
+    mut hasher: DefaultHasher,
+) -> u64 {
     match value {
         JsonValue::Object(members) if !members.is_empty() => {
+            let key_start = prefix.len();
             let hashes = members.iter().map(|(key, child)| {
                 let mut hasher = hasher.clone();
-                key.split('.').for_each(|name| name.hash(&mut hasher));
-                hash_value(child, hasher)
+                prefix.push_str(key);
+                let mut name_start = 0;
+                for (offset, _) in key.match_indices('.') {
+                    let path = &prefix[..key_start + offset];
+                    if check_path_length(path).is_err() || !may_have_fields(schema, path) {
+                        break;
+                    }
+                    key[name_start..offset].hash(&mut hasher);
+                    name_start = offset + 1;
+                }
+                key[name_start..].hash(&mut hasher);
+                prefix.push('.');
+                let hash = hash_value(schema, prefix, child, hasher);
+                prefix.truncate(key_start);
+                hash
             });
             return hashes.fold(0, u64::wrapping_add);
         }
         JsonValue::Array(elements) => {
-            Vec::from_iter(elements.iter().map(hash_source)).hash(&mut hasher)
+            let hash_element = |element| hash_value(schema, prefix, element, DefaultHasher::new());
+            Vec::from_iter(elements.iter().map(hash_element)).hash(&mut hasher)
         }
         _ => value.to_string().hash(&mut hasher),
     }

@@ -412,7 +412,7 @@ impl<'a> SchemaBuilder<'a> {
     }
 }
 
-pub(crate) fn check_path_length(path: &str) -> Result<()> {
+pub fn check_path_length(path: &str) -> Result<()> {
     if path.len() > MAX_FIELD_NAME_BYTES || path.split('.').count() > MAX_PATH_LENGTH {
         let problem = format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
         return Err(create_field_error(path, &problem));

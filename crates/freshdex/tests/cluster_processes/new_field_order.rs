@@ -222,3 +222,66 @@ async fn script_is_refused_only_if_the_object_of_a_later_item_changes_its_result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn script_beyond_the_limits_of_the_dry_run_is_refused_before_a_new_field_of_its_object()
+-> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let body = json!({"mappings": {"properties": {"page.html": {"type": "text", "index": false}}}});
+    client.send_request(Method::PUT, "/shop", body).await?;
+    // Each dry run of these scripts copies the row, until the limit of work is reached.
+    let mut body = format_item(
+        "index",
+        "large",
+        json!({"page": {"html": "x".repeat(2 << 20)}}),
+    );
+    let script = "$.stock = $.page.html.length() > 0 && $.offer == null ? 2 : 3";
+    client
+        .post_json("/shop/_doc/old", json!({"stock": 1}))
+        .await?;
+    body += &format_item("update", "large", json!({"script": script})).repeat(40);
+    let script = "$.stock = $.containsKey('offer') ? 2 : 3";
+    body += &format_item("index", 1, json!({"offer.price": null, "stock": 1}));
+    body += &format_item("update", 1, json!({"script": script}));
+    body += &format_item("index", 2, json!({"offer.price": 5}));
+    assert_eq!(
+        send_bulk(client, "shop", &body).await?[41..],
+        [201, 429, 201]
+    );
+    assert_eq!(
+        client.get_json("/shop/_doc/1").await?["_source"]["stock"],
+        1
+    );
+    let statuses = send_bulk(client, "shop", &body).await?;
+    assert_eq!(statuses, [200; 44]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_is_refused_if_a_later_item_changes_the_keys_that_it_copies_to_an_unindexed_object()
+-> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for parameter in ["enabled", "dynamic"] {
+        let body = json!({"mappings": {"properties": {"previous": {parameter: false}}}});
+        (client.send_request(Method::PUT, &format!("/{parameter}"), body)).await?;
+        let source = json!({"offer": {"size.width": null}});
+        let items = [
+            format_item("index", 1, source.clone()),
+            format_item("update", 1, json!({"script": "$.previous = $.offer"})),
+            format_item("index", 2, source),
+            format_item(
+                "update",
+                2,
+                json!({"script": "$.previous = ['a.b': $.offer != null]"}),
+            ),
+            format_item("index", 3, json!({"offer.size.width": 5})),
+        ];
+        let statuses = send_bulk(client, parameter, &items.concat()).await?;
+        assert_eq!(statuses, [201, 429, 201, 200, 201], "{parameter}");
+    }
+    Ok(())
+}
