@@ -15,6 +15,8 @@ A merged key now keeps its JSON text, and the other rewrites mask such halves (`
 
 **Open.** At cluster version 2, a patch and the fold of its delta replace the halves in the patched object. No fix is possible, because replicas of `dd3df4c` apply the same
 operations and must get the same bytes (`known_issue_fold_of_version_2_alters_half_of_a_surrogate_pair`).
+No gateway can prevent it either. The half is in the stored row, which is first seen when the logged patch is applied, and a node of `dd3df4c` logs each patch that it receives; that release alone shows the bug.
+A new node could only send its own patches of objects as a read and a conditional replacement. Concurrent patches of one row would then conflict, which a bulk cannot repeat, in each upgrade and for rows without any half.
 
 **Tests.** `half_of_a_surrogate_pair_is_kept_or_refused`, which failed before the fix, and `semantics::patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object`.
 
