@@ -15,8 +15,10 @@ use crate::interpreter::Run;
 use crate::value::{ScriptResult, Value, create_argument_error};
 use crate::{Interpreter, RowMetadata, Script};
 
-/// A noncharacter. It also stands for any value that only the row can tell.
+/// A noncharacter, which stands for the values of a mapped string field.
 const SAMPLE_TEXT: &str = "\u{fdd0}";
+/// Stands for any value that only the row can tell, such as an empty list, which has no mapping.
+const UNKNOWN_TEXT: &str = "\u{fdd0}?";
 /// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
 const WORK_PER_INPUT_BYTE: usize = 64;
 const MIN_WORK_BYTES: usize = 64 << 10;
@@ -127,11 +129,25 @@ impl Script {
 
 impl<'a> Run<'_, 'a> {
     /// Like [`Self::execute_instruction`], but a sample object also stands for an array of objects, and an instruction
-    /// that fails for the samples yields [`SAMPLE_TEXT`].
+    /// that fails for the samples yields [`UNKNOWN_TEXT`]. Fails for a write into such a value.
     pub fn predict_instruction(&mut self, instruction: Instruction<'a>) -> ScriptResult<u32> {
-        use Instruction::{Call, Get, Set};
+        use Instruction::{Call, Exchange, Get, Set};
+        use Method::{Add, AddAll, Put, PutAll, PutIfAbsent};
+        let write_argument_count = match instruction {
+            Set | Exchange => Some(2),
+            Call(method @ (Add | AddAll | Put | PutAll | PutIfAbsent)) => {
+                Some(method.get_argument_count())
+            }
+            _ => None,
+        };
+        let receiver = write_argument_count.and_then(|count| self.stack.iter().nth_back(count));
+        if matches!(receiver, Some(Value::Null | Value::String(UNKNOWN_TEXT))) {
+            return Err(create_argument_error(
+                "the script writes into a value that no sample has",
+            ));
+        }
         let is_sample = |value| matches!(value, Value::Map(index) if matches!(self.heap.maps[index].origin, Origin::Member(_)));
-        let is_index = |key| !matches!(key, Value::String(text) if text != SAMPLE_TEXT);
+        let is_index = |key| !matches!(key, Value::String(text) if ![SAMPLE_TEXT, UNKNOWN_TEXT].contains(&text));
         let mut reads_sample = false;
         let added_elements = match (instruction, &self.stack[..]) {
             (Get | Call(Method::Get | Method::Remove), &[.., object, key]) if is_sample(object) => {
@@ -142,7 +158,11 @@ impl<'a> Run<'_, 'a> {
                 reads_sample = true;
                 None
             }
-            (Call(Method::Add | Method::AddAll), &[.., object, value]) if is_sample(object) => {
+            (Get | Call(Method::Get), [.., Value::Source, _]) => {
+                reads_sample = true;
+                None
+            }
+            (Call(Add | AddAll), &[.., object, value]) if is_sample(object) => {
                 Some((object, value, 1))
             }
             (Set, &[.., object, Value::Int(_), value]) if is_sample(object) => {
@@ -153,7 +173,7 @@ impl<'a> Run<'_, 'a> {
         if let Some((object, value, argument_count)) = added_elements {
             self.stack.truncate(self.stack.len() - argument_count);
             for element in self.list_maps(value)? {
-                self.call_method(object, Method::PutAll, [element, Value::Null])?;
+                self.call_method(object, PutAll, [element, Value::Null])?;
             }
             return Ok(0);
         }
@@ -165,7 +185,7 @@ impl<'a> Run<'_, 'a> {
             Err(_) => !matches!(instruction, Instruction::JumpIfFalse(_)),
         };
         self.stack
-            .extend(is_unknown.then_some(Value::String(SAMPLE_TEXT)));
+            .extend(is_unknown.then_some(Value::String(UNKNOWN_TEXT)));
         Ok(result.unwrap_or(0))
     }
 }
@@ -174,8 +194,17 @@ fn find_member<'a>(schema: &'a Schema, name: &str) -> Option<&'a Member> {
     Some(&schema.members[usize::from(schema.find_member(name)?)])
 }
 
-fn create_sample<'a>(schema: &Schema, member: &'a Member) -> JsonValue<'a> {
+fn create_sample<'a>(schema: &'a Schema, member: &'a Member) -> JsonValue<'a> {
     let mut sample = JsonValue::Object(Vec::new());
+    // An object may have no fields yet.
+    let prefix = format!("{}.", member.name);
+    for path in
+        (schema.objects.range(prefix.clone()..)).map_while(|(path, _)| path.strip_prefix(&prefix))
+    {
+        path.split('.').fold(&mut sample, |parent, key| {
+            parent.get_or_insert_member(key, JsonValue::Object(Vec::new()))
+        });
+    }
     // A leaf precedes its multi-fields and its `copy_to` targets.
     for input in member.inputs.iter().rev() {
         let leaf = match schema.get_field(input.field_id).kind {

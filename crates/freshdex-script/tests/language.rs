@@ -160,7 +160,7 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
                 ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1; ctx._source.remove('on')";
     assert_eq!(
         serde_json::from_str::<Value>(&predict(text).unwrap().unwrap()).unwrap(),
-        json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}, "absent": "\u{fdd0}", "\u{fdd0}": 1})
+        json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}, "absent": "\u{fdd0}?1", "\u{fdd0}": 1})
     );
 }
 

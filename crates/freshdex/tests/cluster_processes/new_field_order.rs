@@ -285,3 +285,56 @@ async fn script_is_refused_if_a_later_item_changes_the_keys_that_it_copies_to_an
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn bulk_script_maps_the_first_value_of_an_empty_container() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    // The row, the script, and the field that it sets to 7.
+    let cases = [
+        (json!({"tags": []}), "$.tags.add(7)", "tags"),
+        (json!({"tags": []}), "$.tags?.addAll([7])", "tags"),
+        (json!({"tags": [null]}), "$.tags[0] = 7", "tags"),
+        (
+            json!({"offers": []}),
+            "$.offers.add(['price': 7])",
+            "offers.price",
+        ),
+        (json!({"a": {"x": 1, "b": {}}}), "$.a.b.y = 7", "a.b.y"),
+        (
+            json!({"a": {"b": {"y": null}}}),
+            "$.a.b.put('y', 7)",
+            "a.b.y",
+        ),
+        (
+            json!({"a": [{"x": 1, "t": []}]}),
+            "def t = $.a[0].t; t.add(7)",
+            "a.t",
+        ),
+        (
+            json!({"a": {"x": 1}, "b": {"x": 7, "e": {}}}),
+            "$.a.putAll($.b)",
+            "a.x",
+        ),
+        (
+            json!({"a": {"x": 1}, "b": {"x": 7, "e.f": null}}),
+            "$.a = $.b",
+            "a.x",
+        ),
+    ];
+    for (number, (source, script, path)) in cases.into_iter().enumerate() {
+        let bodies = [
+            format_item("index", 1, source),
+            format_item("update", 1, json!({"script": script})),
+        ];
+        let actual = run_bulks(client, &format!("bulk-{number}"), &bodies).await?;
+        assert_eq!(actual[0], json!([201, 200]), "{script}");
+        let body = json!({"query": {"term": {path: 7}}});
+        let response = client
+            .post_json(&format!("/bulk-{number}/_count"), body)
+            .await?;
+        assert_eq!(response["count"], 1, "{script}");
+    }
+    Ok(())
+}
