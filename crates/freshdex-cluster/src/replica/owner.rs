@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Timestamp;
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_shard::ShardStatistics;
-use freshdex_wal::{LogPosition, SegmentUpload, Store, UploadOutcome};
+use freshdex_wal::{Epoch, LogPosition, SegmentUpload, UploadOutcome};
 
 use super::engine::{ApplyProgress, Engine};
-use super::storage::manifest::{Manifest, get_manifest_path};
+use super::storage::manifest::{ManifestObject, get_manifest_path};
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::ShardKey;
@@ -33,17 +33,31 @@ const MAX_UNLIMITED_FREEZE_INTERVAL: Duration = Duration::from_mins(5);
 const SEGMENT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns whether `segment` is durable. Otherwise a later owner has claimed the shard, and decides that.
-async fn store_segment(store: &Store, key: ShardKey, segment: SegmentUpload) -> bool {
+async fn store_segment(events: &EventSender, segment: SegmentUpload) -> bool {
     let epoch = segment.position.epoch;
-    match segment.upload_segment(store).await {
+    match segment.upload_segment(&events.host.control_store).await {
         UploadOutcome::Stored => true,
         UploadOutcome::Fenced => false,
-        // Nobody can claim a missing or corrupt manifest.
         UploadOutcome::ReadBack => {
-            let manifest = store.get_record::<Manifest>(&get_manifest_path(key)).await;
-            !matches!(manifest, Ok(Some(manifest)) if manifest.value.epoch > epoch)
+            events
+                .retry_operation(|| is_newest_epoch(events, epoch))
+                .await
         }
     }
+}
+
+/// Fails if the manifest is missing, corrupt or older than `epoch`, because the lost one can have a later claim.
+async fn is_newest_epoch(events: &EventSender, epoch: Epoch) -> Result<bool> {
+    let (host, key) = (&events.host, events.key);
+    let object = ManifestObject::new(&host.control_store, &host.find_index(key)?, key);
+    let stored_epoch = object.read_existing_manifest().await?.value.epoch;
+    if stored_epoch < epoch {
+        return Err(Error::unavailable(format!(
+            "object {} has epoch {stored_epoch}, but epoch {epoch} was claimed",
+            get_manifest_path(key)
+        )));
+    }
+    Ok(stored_epoch == epoch)
 }
 
 pub(super) struct Owner {
@@ -137,7 +151,7 @@ impl Owner {
             let position = segment.position;
             let events = self.events.clone();
             let upload = context.runtime.spawn(Executor::Control, async move {
-                let upload = store_segment(&events.host.control_store, events.key, segment);
+                let upload = store_segment(&events, segment);
                 let runtime = &events.host.runtime;
                 let outcome = runtime.run_with_timeout(SEGMENT_UPLOAD_TIMEOUT, upload).await;
                 if outcome.is_none() {

@@ -30,7 +30,7 @@ impl Fixture {
 
     /// Writes `write_count` batches, stops the nodes, and removes and returns the new segments of all shards. The
     /// history then has these writes without a response.
-    async fn lose_writes(&self, write_count: usize) -> Result<Objects> {
+    pub(super) async fn lose_writes(&self, write_count: usize) -> Result<Objects> {
         let (cluster, history) = (&self.workload.cluster, &self.workload.history);
         sleep(SECOND).await;
         let remaining_objects = cluster.store.list_objects();
@@ -45,7 +45,7 @@ impl Fixture {
     }
 
     /// Returns the one segment of shard 0 at whose position a takeover has just created a seal.
-    async fn seal_without_last_segment(&self) -> Result<Objects> {
+    pub(super) async fn seal_without_last_segment(&self) -> Result<Objects> {
         let segments = self.lose_writes(10).await?;
         self.start_nodes();
         self.workload.cluster.wait_until_green().await?;
@@ -60,7 +60,7 @@ impl Fixture {
         segments
     }
 
-    fn remove_objects(&self, objects: &Objects) {
+    pub(super) fn remove_objects(&self, objects: &Objects) {
         for path in objects.keys() {
             self.workload.cluster.store.remove_object(path);
         }
@@ -621,6 +621,33 @@ fn concurrent_segments_that_are_put_back_over_all_seals_are_reported() {
 
 #[test]
 fn former_owner_acknowledges_no_segment_that_has_overwritten_its_seal() {
+    check_segment_over_seal(|_, _| {});
+}
+
+#[test]
+fn wrong_404_of_the_manifest_confirms_no_segment() {
+    check_segment_over_seal(|fixture, _| {
+        let owner = fixture.owner.process.machine;
+        (fixture.workload.cluster.store).add_rule(5 * SECOND, move |request| {
+            (request.machine == owner && request.object_kind == ObjectKind::Manifest)
+                .then_some(StoreFault::NotFound)
+        });
+    });
+}
+
+#[test]
+fn missing_or_corrupt_manifest_confirms_no_segment() {
+    check_segment_over_seal(|fixture, _| {
+        drop(fixture.replace_shard_objects("manifest", Objects::new()))
+    });
+    check_segment_over_seal(|fixture, mut manifest| {
+        (manifest.values_mut()).for_each(|content| content.truncate(20));
+        fixture.put_objects(manifest);
+    });
+}
+
+/// `damage_manifest` gets the successor's manifest when the segment overwrites the seal. That is put back later.
+fn check_segment_over_seal(damage_manifest: fn(&Fixture, Objects)) {
     let topology = Topology {
         node_count: 3,
         shard_count: 1,
@@ -651,6 +678,12 @@ fn former_owner_acknowledges_no_segment_that_has_overwritten_its_seal() {
         ensure!(aborted_segments.len() == 1, "incomplete schedule: no PUT");
         sleep(3 * SECOND).await;
         fixture.put_objects(aborted_segments);
+        let manifest = fixture.list_shard_objects("manifest");
+        damage_manifest(fixture, manifest.clone());
+        if fixture.list_shard_objects("manifest") != manifest {
+            sleep(5 * SECOND).await;
+            fixture.put_objects(manifest);
+        }
         write.await;
         cluster.wait_until_green().await.map(drop)
     });
