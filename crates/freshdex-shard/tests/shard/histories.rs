@@ -1,10 +1,10 @@
 //! Random histories of writes, freezes, overlapping jobs, handovers and replicas that open from a manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
-use freshdex_core::operation::{OperationKind, OperationResult, SemanticsVersion};
+use freshdex_core::operation::{OperationKind, OperationResult, OperationStatus, SemanticsVersion};
 use freshdex_shard::{Job, MaintenanceStep, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -22,11 +22,23 @@ enum LogRecord {
     Maintenance(MaintenanceStep),
 }
 
+/// The semantics versions of a history's writes.
+#[derive(Clone, Copy, PartialEq)]
+enum VersionMix {
+    /// All versions, with a repair after each batch.
+    Repaired,
+    /// Without a repair, which would hide errors.
+    Current,
+    /// Versions 1 and 2 without a repair, except for the writes in which those have a known defect.
+    Released,
+}
+
 struct History {
     random: StdRng,
     key_count: u32,
-    /// Whether all writes have the current semantics version, so that no repair runs and hides their errors.
-    is_current_only: bool,
+    version_mix: VersionMix,
+    /// The keys whose delta may hold a text member.
+    patched_text_keys: BTreeSet<String>,
     generator: WriteGenerator,
     owner: TestShard,
     standby: (Arc<Shard>, ShardWriter),
@@ -70,11 +82,28 @@ impl History {
         self.apply_writes(writes);
     }
 
+    /// In versions 1 and 2, a replacement or a script can keep the text index entries of the row's last patch.
+    fn select_released_semantics(&mut self, write: &Write) -> SemanticsVersion {
+        let is_replacement = write.kind == OperationKind::Index || write.script.is_some();
+        if is_replacement && self.patched_text_keys.contains(&write.key) {
+            return SemanticsVersion::CURRENT;
+        }
+        let has_text = ["title", "description", "a0"].map(|name| write.document.get(name));
+        if matches!(write.kind, OperationKind::Update | OperationKind::Upsert)
+            && has_text.iter().any(Option::is_some)
+        {
+            self.patched_text_keys.insert(write.key.clone());
+        }
+        write.semantics.min(SemanticsVersion::V2)
+    }
+
     fn apply_writes(&mut self, mut writes: Vec<Write>) {
-        if self.is_current_only {
-            writes
-                .iter_mut()
-                .for_each(|write| write.semantics = SemanticsVersion::CURRENT);
+        for write in &mut writes {
+            write.semantics = match self.version_mix {
+                VersionMix::Repaired => write.semantics,
+                VersionMix::Current => SemanticsVersion::CURRENT,
+                VersionMix::Released => self.select_released_semantics(write),
+            };
         }
         self.owner.clock_millis += self.random.random_range(0..100);
         let results = self.owner.apply_writes(&writes);
@@ -82,12 +111,25 @@ impl History {
             .iter()
             .zip(&results)
             .for_each(|(write, result)| update_sources(&mut self.sources, write, result));
+        // Only a key's last write of the batch decides whether a delta remains.
+        let last_results: BTreeMap<_, _> = (writes.iter().zip(&results))
+            .map(|(write, result)| (&write.key, (write.kind, result.status)))
+            .collect();
+        self.patched_text_keys.retain(|key| {
+            !matches!(
+                last_results.get(key),
+                Some(
+                    (_, OperationStatus::Deleted | OperationStatus::Created)
+                        | (OperationKind::Index, OperationStatus::Updated)
+                )
+            )
+        });
         self.append_record(LogRecord::Batch(
             encode_writes(&self.owner.definition, &writes),
             results,
         ));
         // It changes nothing unless an operation of an earlier semantics version has left a row wrong.
-        if !self.is_current_only {
+        if self.version_mix == VersionMix::Repaired {
             self.apply_step(MaintenanceStep::RepairRows {
                 max_bytes: u32::MAX,
             });
@@ -259,21 +301,27 @@ impl History {
 fn every_snapshot_of_every_replica_matches_model() {
     let seed_count =
         std::env::var("FRESHDEX_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
-    run_histories(seed_count, false, false);
+    run_histories(seed_count, false, VersionMix::Repaired);
 }
 
 #[test]
 fn scripts_and_returned_sources_match_model_on_every_replica() {
-    run_histories(4, true, false);
+    run_histories(4, true, VersionMix::Repaired);
 }
 
 #[test]
 fn writes_of_the_current_version_match_model_without_repair() {
-    run_histories(12, false, true);
-    run_histories(4, true, true);
+    run_histories(12, false, VersionMix::Current);
+    run_histories(4, true, VersionMix::Current);
 }
 
-fn run_histories(seed_count: u64, has_extensions: bool, is_current_only: bool) {
+#[test]
+fn writes_of_the_released_versions_match_model_without_repair() {
+    run_histories(12, false, VersionMix::Released);
+    run_histories(4, true, VersionMix::Released);
+}
+
+fn run_histories(seed_count: u64, has_extensions: bool, version_mix: VersionMix) {
     for seed in 0..seed_count {
         println!("seed {seed}");
         let sort_fields: [&[_]; 4] = [
@@ -289,7 +337,8 @@ fn run_histories(seed_count: u64, has_extensions: bool, is_current_only: bool) {
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             key_count: [4, 40, 200][seed as usize % 3],
-            is_current_only,
+            version_mix,
+            patched_text_keys: BTreeSet::new(),
             generator: WriteGenerator::new(has_extensions),
             standby: owner.open_replica(),
             owner,

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use freshdex_simulation::scenario::check_garbage_collection;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_simulation::workload::Workload;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::catalog_versions::delay_coordinator_states;
 use crate::{SECOND, assert_seeds_pass};
@@ -230,6 +231,31 @@ fn batches_that_are_undecided_at_the_closing_reach_all_children_or_none() {
     });
 }
 
+/// The delays last through the split, so the test does not depend on when the parents close.
+#[test]
+fn batches_that_are_undecided_behind_a_slow_link_reach_all_children_or_none() {
+    run_splittable(8, async |seed, workload| {
+        let cluster = &workload.cluster;
+        let status = cluster.wait_until_green().await?;
+        let owner_name = status.shards[seed as usize % 2].owner.clone();
+        let late_owner = owner_name.unwrap_or_default().parse()?;
+        for (message_type, tenths) in [("Prepare", 3), ("StatusRequests", 3), ("State", 6)] {
+            cluster.network.add_selective_fault(
+                &cluster.list_machines(),
+                &[late_owner],
+                Some(message_type),
+                LinkFault::AddLatency(SECOND * tenths / 10),
+                20 * SECOND,
+            );
+        }
+        let clients = workload.start_clients(6, 20);
+        update_settings(workload, json!({"number_of_shards": 4})).await?;
+        workload.finish_splits().await?;
+        drop(clients);
+        workload.restart_and_check().await
+    });
+}
+
 #[test]
 fn gateway_without_the_switch_does_not_read_the_parents() {
     run_splittable(2, async |_, workload| {
@@ -299,7 +325,18 @@ fn ancestors_keep_their_seals_and_the_files_of_a_missing_manifest() {
 
 #[test]
 fn lost_inherited_file_is_uploaded_again_or_named_in_the_status() {
-    run_splittable(2, async |_, workload| {
+    check_lost_inherited_file(2, Duration::ZERO);
+}
+
+#[test]
+fn lost_inherited_file_is_still_stored_after_70_seconds() {
+    check_lost_inherited_file(4, 70 * SECOND);
+}
+
+/// The second loss follows the first by at least `min_duration`.
+fn check_lost_inherited_file(seed_count: u64, min_duration: Duration) {
+    let complete_seed_count = AtomicU64::new(0);
+    run_splittable(seed_count, async |_, workload| {
         let cluster = &workload.cluster;
         set_merges_paused(workload, true).await?;
         update_settings(workload, json!({"number_of_shards": 4})).await?;
@@ -310,18 +347,29 @@ fn lost_inherited_file_is_uploaded_again_or_named_in_the_status() {
             .first()
             .context("the children have inherited no file")?;
         cluster.store.remove_object(path);
-        // A later compaction of runs, which no pause of merges stops, can make the file garbage.
+        let check_time = Instant::now() + min_duration;
         for _ in 0..70 {
             sleep(SECOND).await;
             if list_parent_objects(workload, ObjectKind::TableFile).contains(path) {
                 break;
             }
         }
+        let parent_files = list_parent_objects(workload, ObjectKind::TableFile);
+        ensure!(
+            parent_files.contains(path),
+            "the file was not uploaded again"
+        );
+        sleep_until(check_time).await;
+        // A compaction of runs, which no pause of merges stops, can make the file garbage.
+        if !is_named_by_child(workload, path) {
+            return workload.restart_and_check().await;
+        }
+        complete_seed_count.fetch_add(1, Relaxed);
 
         let content = cluster
             .store
             .remove_object(path)
-            .context("the file was not uploaded again")?;
+            .context("the file was deleted while a manifest names it")?;
         restart_without_caches(cluster);
         let error = cluster
             .wait_until_green()
@@ -335,6 +383,20 @@ fn lost_inherited_file_is_uploaded_again_or_named_in_the_status() {
         cluster.store.replace_object(path, content);
         workload.restart_and_check().await
     });
+    assert!(
+        complete_seed_count.into_inner() >= 2,
+        "incomplete schedule: the file became garbage"
+    );
+}
+
+/// `chunk_path` is that of a file of shard 0 of the first index, whose children are the shards 0 and 1.
+fn is_named_by_child(workload: &Workload, chunk_path: &str) -> bool {
+    let file_name = chunk_path.rsplit('/').nth(1).expect("a chunk has a file");
+    let objects = workload.cluster.store.list_objects();
+    objects.iter().any(|(path, content)| {
+        (path.ends_with("/0/manifest") || path.ends_with("/1/manifest"))
+            && String::from_utf8_lossy(content).contains(&format!("\"{file_name}\""))
+    })
 }
 
 #[test]

@@ -300,7 +300,20 @@ fn flip_cached_bit(cluster_directory: &std::path::Path) -> Result<()> {
 
 #[tokio::test]
 async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
-    let (_directory, options) = create_options(1, &PAGING_NODE_FLAGS)?;
+    let log = merge_after_bit_flip(&PAGING_NODE_FLAGS).await?;
+    assert!(log.contains("is corrupt"));
+    Ok(())
+}
+
+/// The node may have copied the file into memory, and then has no corruption to log.
+#[tokio::test]
+async fn bit_that_flips_in_the_cache_does_not_reach_the_store_with_default_memory() -> Result<()> {
+    merge_after_bit_flip(&NODE_FLAGS).await.map(drop)
+}
+
+/// Checks the merged and the stored documents, and returns the node's log up to the end of the merge.
+async fn merge_after_bit_flip(node_flags: &[&str]) -> Result<String> {
+    let (_directory, options) = create_options(1, node_flags)?;
     let cluster_directory = options.directory.clone();
     let mut cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();
@@ -312,7 +325,7 @@ async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
         Ok(client.post_json("/items/_forcemerge", "").await?)
     })
     .await?;
-    assert!(std::fs::read_to_string(cluster.get_log_path("node-0"))?.contains("is corrupt"));
+    let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
     assert!(
         read_documents(client).await? == expected_documents,
         "the merged documents differ"
@@ -323,12 +336,24 @@ async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
         read_documents(client).await? == expected_documents,
         "the stored documents differ"
     );
-    Ok(())
+    Ok(log)
 }
 
 #[tokio::test]
 async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
-    let (_directory, options) = create_options(1, &PAGING_NODE_FLAGS)?;
+    let log = patch_after_bit_flip(&PAGING_NODE_FLAGS).await?;
+    assert!(log.contains("is missing or corrupt in the local files"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn patch_does_not_copy_a_bit_that_flips_in_the_cache_with_default_memory() -> Result<()> {
+    patch_after_bit_flip(&NODE_FLAGS).await.map(drop)
+}
+
+/// Checks the patched documents, and returns the node's log.
+async fn patch_after_bit_flip(node_flags: &[&str]) -> Result<String> {
+    let (_directory, options) = create_options(1, node_flags)?;
     let cluster_directory = options.directory.clone();
     let cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();
@@ -360,9 +385,7 @@ async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
             "document {id} differs"
         );
     }
-    let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
-    assert!(log.contains("is missing or corrupt in the local files"));
-    Ok(())
+    Ok(std::fs::read_to_string(cluster.get_log_path("node-0"))?)
 }
 
 #[tokio::test]
