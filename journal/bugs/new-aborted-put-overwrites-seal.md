@@ -20,4 +20,4 @@ A fenced owner dropped its uploads while its successor wrote the seals, and ever
 
 **Tests.** `aborted_put_that_overwrites_a_seal_needs_no_repair` and `cancelled_conditional_put_keeps_its_connection_until_a_timeout` failed before. `single_segment_that_is_put_back_after_the_seal_is_reported` is the counterpart.
 
-**Cost.** An abandoned PUT holds its connection for up to 1 s more. Last segments without any proof that are put back within 5 s of the seal are only kept, logged and named by `inspect`.
+**Cost.** An abandoned PUT holds its connection for up to 1 s more. Last segments without any proof that are put back within 5 s of the seal are [only kept, logged and named by `inspect`](new-segment-returns-just-after-seal.md).

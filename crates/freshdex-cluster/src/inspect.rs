@@ -147,20 +147,19 @@ impl IndexInspector {
             if !content.has_later_epoch {
                 requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
                 check_repair_marker(&content)?;
-                let objects = self.store.list_objects(&directory).await;
-                let segments = list_unreplayed_segments(
-                    &self.store,
-                    &directory,
-                    &objects,
-                    &manifest.epoch_ends,
-                );
-                let segments = segments.await?;
-                report_unreplayed_segments(&segments.restored_paths)?;
-                let describe_segment = |path| {
-                    format!("segment {path} has overwritten a new seal, and is not replayed")
-                };
                 let mut lines = format_log(&content)?;
-                lines.extend(segments.aborted_paths.iter().map(describe_segment));
+                let own_log = (directory, &manifest.epoch_ends);
+                for (directory, ends) in [own_log].into_iter().chain(manifest.list_ancestor_logs())
+                {
+                    let objects = self.store.list_objects(&directory).await;
+                    let segments =
+                        list_unreplayed_segments(&self.store, &directory, &objects, ends).await?;
+                    report_unreplayed_segments(&segments.restored_paths)?;
+                    let describe_segment = |path| {
+                        format!("segment {path} has overwritten a new seal, and is not replayed")
+                    };
+                    lines.extend(segments.aborted_paths.iter().map(describe_segment));
+                }
                 return Ok(lines);
             }
             end_epoch += 1;

@@ -208,6 +208,13 @@ impl SimulatedStore {
         self.bucket.lock().insert_object(path.to_owned(), content);
     }
 
+    /// Overwrites an object by one that is dated at the store's start, as undeleting it in a versioned bucket would.
+    pub fn restore_old_version(&self, path: &str, content: Bytes) {
+        let mut bucket = self.bucket.lock();
+        bucket.modification_times.remove(path);
+        bucket.objects.insert(path.to_owned(), content);
+    }
+
     /// Replaces the whole content, as an operator who copies, restores or empties the prefix does.
     pub fn set_objects(&self, objects: BTreeMap<String, Bytes>) {
         self.bucket.lock().objects = objects;

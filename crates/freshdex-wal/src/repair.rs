@@ -20,6 +20,8 @@ const MARKER_CONTENT: &str =
 
 /// A PUT that races with the seals of its epoch has a modification time of at most this much after theirs.
 const MAX_SEAL_RACE_DURATION: Duration = Duration::from_secs(5);
+/// Its modification time is at most this much before theirs, because its writer then abandons the upload.
+const MAX_RACING_PUT_AGE: Duration = Duration::from_secs(60);
 
 /// The sequence of the seal at which a replay has ended each epoch.
 pub type EpochEnds = BTreeMap<Epoch, u64>;
@@ -154,7 +156,7 @@ pub async fn list_unreplayed_segments(
         } else if first.sequence > end {
             continue;
         } else if let Some(&seal) = other_seal
-            && !is_written_after_seal(store, directory, first, seal).await
+            && is_concurrent_with_seal(store, directory, first, seal).await
         {
             &mut segments.aborted_paths
         } else {
@@ -165,8 +167,8 @@ pub async fn list_unreplayed_segments(
     Ok(segments)
 }
 
-/// Returns whether `segment` is too much newer than `seal` to have raced with it.
-async fn is_written_after_seal(
+/// Returns whether `segment` is dated close enough to `seal` to have raced with it. An undeleted version keeps its date.
+async fn is_concurrent_with_seal(
     store: &Store,
     directory: &str,
     segment: LogPosition,
@@ -176,7 +178,12 @@ async fn is_written_after_seal(
         .get_modification_time(&segment.to_path(directory))
         .await;
     let seal_time = store.get_modification_time(&seal.to_path(directory)).await;
-    segment_time > seal_time.map(|time| time + MAX_SEAL_RACE_DURATION)
+    segment_time
+        .zip(seal_time)
+        .is_some_and(|(segment_time, seal_time)| {
+            segment_time <= seal_time + MAX_SEAL_RACE_DURATION
+                && seal_time <= segment_time + MAX_RACING_PUT_AGE
+        })
 }
 
 /// Fails unless `paths`, which are [`UnreplayedSegments::restored_paths`], is empty.

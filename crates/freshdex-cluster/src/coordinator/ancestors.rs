@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshdex_core::Result;
 use freshdex_runtime::Runtime;
-use freshdex_wal::{Store, is_seal_size};
+use freshdex_wal::{Store, is_seal_size, list_unreplayed_segments};
 use futures::future::try_join_all;
 
 use super::collector::COLLECTION_INTERVAL;
@@ -51,10 +51,34 @@ async fn delete_unused_objects(store: &Store, index: &IndexState) -> Result<bool
             used_paths.extend(locations.list_chunk_paths(file));
         }
     }
+    let ancestors = manifests
+        .iter()
+        .flat_map(|manifest| &manifest.value.ancestors);
+    let sealed_ancestors: Vec<_> = ancestors
+        .filter(|ancestor| !ancestor.epoch_ends.is_empty())
+        .collect();
     for ancestor_id in &index.index.definition.ancestor_ids {
         let mut objects = store
             .list_objects(&format!("{INDEXES_DIRECTORY}/{ancestor_id}"))
             .await;
+        // A segment in a seal's place does that seal's job, and may hold writes that the index lacks.
+        for ancestor in sealed_ancestors
+            .iter()
+            .filter(|ancestor| ancestor.key.index_id == *ancestor_id)
+        {
+            let directory = ancestor.key.to_wal_directory();
+            let is_in_log = |(path, _): &&(String, u64)| path.starts_with(&directory);
+            let log_objects: Vec<_> = objects.iter().filter(is_in_log).cloned().collect();
+            let segments =
+                list_unreplayed_segments(store, &directory, &log_objects, &ancestor.epoch_ends)
+                    .await?;
+            used_paths.extend(
+                segments
+                    .restored_paths
+                    .into_iter()
+                    .chain(segments.aborted_paths),
+            );
+        }
         // A seal keeps fencing a paused owner.
         objects.retain(|(path, size_bytes)| !(path.contains("/wal/") && is_seal_size(*size_bytes)));
         objects.retain(|(path, _)| !used_paths.contains(path));

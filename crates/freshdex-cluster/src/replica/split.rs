@@ -22,6 +22,13 @@ impl ReplicaHost {
         state.find_parent(key)
     }
 
+    fn has_previous_sibling(&self, key: ShardKey, parent_key: ShardKey) -> bool {
+        let state = self.endpoint.state.load();
+        (key.shard_id.checked_sub(1)).is_some_and(|shard_id| {
+            state.find_parent(ShardKey { shard_id, ..key }) == Some(parent_key)
+        })
+    }
+
     /// For an owner: returns what its shard starts from if no manifest is stored. This node owns the parent too.
     pub(super) async fn wait_for_initial_manifest(&self, key: ShardKey) -> Result<Manifest> {
         while let Some(parent_key) = self.find_pending_parent(key) {
@@ -29,7 +36,11 @@ impl ReplicaHost {
                 .find_storage(parent_key)
                 .map(|storage| storage.get_manifest());
             if let Some(parent) = parent.ok().filter(|manifest| manifest.is_terminal) {
-                return Ok(parent.create_child(parent_key, &self.find_index(key)?.index, key));
+                let mut child = parent.create_child(parent_key, &self.find_index(key)?.index, key);
+                if self.has_previous_sibling(key, parent_key) {
+                    (child.ancestors.iter_mut()).for_each(|ancestor| ancestor.epoch_ends.clear());
+                }
+                return Ok(child);
             }
             self.runtime.sleep(POLL_INTERVAL).await;
         }

@@ -1,5 +1,6 @@
 //! A lost, outdated or seemingly absent object never counts as empty state.
 
+mod late_segments;
 mod lost_log_end;
 mod partial_repair;
 

@@ -11,8 +11,8 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_shard::FileReference;
 use freshdex_wal::{
-    Epoch, EpochEnds, LogPosition, list_obsolete_segments, list_unreplayed_segments,
-    report_unreplayed_segments, restore_seals,
+    Epoch, EpochEnds, LogPosition, Store, UnreplayedSegments, list_obsolete_segments,
+    list_unreplayed_segments, report_unreplayed_segments, restore_seals,
 };
 use parking_lot::Mutex;
 
@@ -131,6 +131,26 @@ fn reserve_idle_collection(host: &ReplicaHost, now: Time) -> Time {
     *last_time
 }
 
+/// Returns the objects of the log in `directory`, and the segments among them that must be kept.
+async fn check_log(
+    store: &Store,
+    directory: &str,
+    epoch_ends: &EpochEnds,
+    logged_paths: &Mutex<BTreeSet<String>>,
+) -> Result<(Vec<(String, u64)>, UnreplayedSegments)> {
+    let objects = store.list_objects(directory).await;
+    let unreplayed = list_unreplayed_segments(store, directory, &objects, epoch_ends).await?;
+    for path in &unreplayed.aborted_paths {
+        if logged_paths.lock().insert(path.clone()) {
+            tracing::warn!(
+                path,
+                "WAL segment has overwritten a new seal, and is kept and not replayed; if you have put it back, send its writes again"
+            );
+        }
+    }
+    Ok((objects, unreplayed))
+}
+
 /// Deletes the files that no manifest can refer to again. This holds if the owner is replaced meanwhile too: a later
 /// manifest has only files of this one, of this owner's unfinished jobs and of later epochs.
 async fn collect_garbage(
@@ -159,17 +179,8 @@ async fn collect_garbage(
 
     let mut chunks = files.list_stored_chunks(storage.key).await;
     let wal_directory = storage.key.to_wal_directory();
-    let log_objects = store.list_objects(&wal_directory).await;
-    let unreplayed =
-        list_unreplayed_segments(store, &wal_directory, &log_objects, epoch_ends).await?;
-    for path in &unreplayed.aborted_paths {
-        if logged_paths.lock().insert(path.clone()) {
-            tracing::warn!(
-                path,
-                "WAL segment has overwritten a new seal, and is kept and not replayed; if you have put it back, send its writes again"
-            );
-        }
-    }
+    let (log_objects, unreplayed) =
+        check_log(store, &wal_directory, epoch_ends, logged_paths).await?;
     let unreplayed_paths = &unreplayed.restored_paths | &unreplayed.aborted_paths;
     let is_in_replayed_range =
         |path: &String| LogPosition::parse_path(path) >= Some(manifest.replay_point);
@@ -188,6 +199,11 @@ async fn collect_garbage(
     for key in files.list_used_ancestors(&manifest) {
         chunks.extend(files.list_stored_chunks(key).await);
     }
+    let mut ancestor_logs = Vec::new();
+    for (directory, ends) in manifest.list_ancestor_logs() {
+        let (objects, segments) = check_log(store, &directory, ends, logged_paths).await?;
+        ancestor_logs.push((directory, ends, objects, segments));
+    }
 
     let deadline = host.runtime.get_time() + CONFIRMATION_VALIDITY;
     let stored = storage
@@ -203,6 +219,10 @@ async fn collect_garbage(
     let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
     // A file that cannot be repaired must not keep the others from it.
     let mut result = report_unreplayed_segments(&unreplayed.restored_paths);
+    for (directory, ends, objects, segments) in ancestor_logs {
+        restore_seals(store, &directory, &objects, ends).await;
+        result = result.and(report_unreplayed_segments(&segments.restored_paths));
+    }
     for file in stored
         .table
         .list_files()

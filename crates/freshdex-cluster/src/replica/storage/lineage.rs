@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshdex_core::Timestamp;
 use freshdex_core::service::Index;
-use freshdex_wal::Epoch;
+use freshdex_wal::{Epoch, EpochEnds};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
@@ -19,6 +19,9 @@ pub(crate) struct Ancestor {
     last_file_epoch: Epoch,
     /// Of its terminal manifest.
     flushed_timestamp: Timestamp,
+    /// Only the ancestor's first descendant has them, and checks its log for segments that have replaced a seal.
+    #[serde(default, skip_serializing_if = "EpochEnds::is_empty")]
+    pub epoch_ends: EpochEnds,
 }
 
 impl Manifest {
@@ -32,12 +35,21 @@ impl Manifest {
             key: parent_key,
             last_file_epoch: self.get_file_epoch(),
             flushed_timestamp: self.table.get_flushed_timestamp(),
+            epoch_ends: self.epoch_ends.clone(),
         };
         Self {
             table: self.table.create_child(hash_range),
             ancestors: [&self.ancestors[..], &[parent]].concat(),
             ..Self::default()
         }
+    }
+
+    /// Returns the WAL directory and the epoch ends of each ancestor whose log this shard checks.
+    pub(crate) fn list_ancestor_logs(&self) -> Vec<(String, &EpochEnds)> {
+        (self.ancestors.iter())
+            .filter(|ancestor| !ancestor.epoch_ends.is_empty())
+            .map(|ancestor| (ancestor.key.to_wal_directory(), &ancestor.epoch_ends))
+            .collect()
     }
 
     pub(super) fn get_file_epoch(&self) -> Epoch {

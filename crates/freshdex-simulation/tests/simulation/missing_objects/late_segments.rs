@@ -1,0 +1,128 @@
+//! Segments that replace a seal: how they are dated, and what a split does with them.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{Objects, run_with_shards};
+use crate::{Fixture, SECOND};
+
+const RESTORED_REASON: &str = "was put back after";
+
+impl Fixture {
+    async fn split_index(&self, shard_count: u32) -> Result<()> {
+        let gateway = self.workload.cluster.choose_gateway().await;
+        let settings = json!({"number_of_shards": shard_count});
+        let split = self.workload.update_settings(&gateway, &settings);
+        split.await.context("the gateway was killed")??;
+        Ok(())
+    }
+
+    fn check_objects_are_stored(&self, expected_objects: &Objects) -> Result<()> {
+        let objects = self.workload.cluster.store.list_objects();
+        for (path, content) in expected_objects {
+            ensure!(objects.get(path) == Some(content), "{path} was deleted");
+        }
+        Ok(())
+    }
+
+    /// The workload's history is checked against the original shard count, so the store is reset after `scenario`.
+    async fn run_and_reset_store(&self, scenario: impl Future<Output = Result<()>>) -> Result<()> {
+        let original_objects = self.workload.cluster.store.list_objects();
+        scenario.await?;
+        self.stop_nodes().await;
+        self.workload.cluster.store.set_objects(original_objects);
+        Ok(())
+    }
+}
+
+#[test]
+fn segment_that_is_put_back_around_a_split_is_kept_and_reported() {
+    run_with_shards(6, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        let mut seals = fixture.list_shard_objects("wal/");
+        seals.retain(|path, _| late_segments.contains_key(path));
+        ensure!(seals.len() == 1, "incomplete schedule: no seal is replaced");
+        let scenario = async {
+            // With no earlier split, the parent closes before its garbage collection has seen the segment.
+            let earlier_split_count = fixture.seed as u32 % 3;
+            for split_index in 0..earlier_split_count {
+                fixture.split_index(2 << split_index).await?;
+                sleep(10 * SECOND).await;
+            }
+            fixture.put_objects(late_segments.clone());
+            if earlier_split_count == 0 {
+                fixture.split_index(2).await?;
+            }
+            if fixture.seed >= 3 {
+                fixture.stop_nodes().await;
+                fixture.start_nodes();
+            }
+            sleep(150 * SECOND).await;
+            fixture.check_objects_are_stored(&late_segments)?;
+            fixture.check_red_reason(RESTORED_REASON).await?;
+            fixture.remove_objects(&late_segments);
+            sleep(5 * SECOND).await;
+            cluster.wait_until_green().await?;
+            fixture.check_objects_are_stored(&seals)
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// Without an object at the seal's position, a paused former owner could append there and acknowledge the segment.
+#[test]
+fn split_keeps_an_aborted_put_that_has_overwritten_a_seal() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        fixture.put_objects(late_segments.clone());
+        let scenario = async {
+            for shard_count in [2, 4] {
+                fixture.split_index(shard_count).await?;
+                sleep(40 * SECOND).await;
+                fixture.workload.cluster.wait_until_green().await?;
+                fixture.check_objects_are_stored(&late_segments)?;
+            }
+            Ok(())
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+#[test]
+fn segment_that_is_put_back_with_its_original_time_is_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let segments = fixture.lose_writes(10).await?;
+        let late_segments = Objects::from_iter(segments.into_iter().take(1));
+        sleep(120 * SECOND).await;
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        for (path, content) in &late_segments {
+            cluster.store.restore_old_version(path, content.clone());
+        }
+        sleep(40 * SECOND).await;
+        fixture.check_red_reason(RESTORED_REASON).await?;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
+}
+
+/// The store then holds what `aborted_put_that_overwrites_a_seal_needs_no_repair` requires to be green.
+#[test]
+#[should_panic(expected = "known issue: a segment that returns just after the seal is only logged")]
+fn known_issue_segment_that_returns_just_after_the_seal_is_only_logged() {
+    run_with_shards(1, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        fixture.put_objects(late_segments);
+        sleep(40 * SECOND).await;
+        let report = fixture.check_red_reason(RESTORED_REASON).await;
+        ensure!(
+            report.is_ok(),
+            "known issue: a segment that returns just after the seal is only logged"
+        );
+        Ok(())
+    });
+}
