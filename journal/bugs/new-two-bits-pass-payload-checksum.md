@@ -1,4 +1,4 @@
-# Two flipped bits cancelled in a payload's checksum (partly open)
+# Two flipped bits cancelled in a payload's checksum
 
 **Found by** the disk tester. In a file without a copy, a price of 729.35 was read as 329.75, and a patch of another field stored that permanently.
 
