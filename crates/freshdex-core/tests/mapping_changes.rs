@@ -364,3 +364,23 @@ fn mapping_with_a_dotted_field_before_its_disabled_parent_can_grow() {
         assert!(definition.merge_mappings(&update.to_string()).is_err());
     }
 }
+
+#[test]
+fn dynamic_template_is_not_expanded_beyond_the_size_limit_of_a_mapping() {
+    let members = (0..20).map(|index| (format!("{index}{}", "n".repeat(100)), json!("a")));
+    let document = Value::Object(members.collect()).to_string();
+    for (multi_field_name, expected_field_count, expected_message) in [
+        ("x".repeat(500_000), 4, "the mapping exceeds the limit"),
+        ("{name}".repeat(30_000), 0, "dynamic template"),
+    ] {
+        let mapping = json!({"type": "text", "fields": {multi_field_name: {"type": "keyword"}}});
+        let mappings = json!({"dynamic_templates": [{"all": {"mapping": mapping}}]});
+        let mut schema = create_definition(json!({"mappings": mappings})).schema;
+        let mut new_fields = Vec::new();
+        let result =
+            schema.add_fields_of(&JsonValue::parse_text(&document).unwrap(), &mut new_fields);
+        assert_eq!(new_fields.len(), expected_field_count);
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(expected_message), "{message}");
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
-use super::{NewField, create_conflict_error, create_unsupported_error};
+use super::{MAX_MAPPINGS_BYTES, NewField, create_conflict_error, create_unsupported_error};
 use crate::date::{DateFormat, Rounding};
 use crate::json::{JsonValue, write_string};
 use crate::source_filter::matches_wildcard;
@@ -242,6 +242,12 @@ impl DynamicRules {
                 let json = template
                     .mapping_json
                     .replace("{dynamic_type}", detected_type.get_field_type());
+                let placeholder_count = json.matches("{name}").count();
+                if placeholder_count * escaped_name.len() > MAX_MAPPINGS_BYTES {
+                    return Err(create_conflict_error(format!(
+                        "with the dynamic template of field [{path:.300}], the mapping exceeds the limit of {MAX_MAPPINGS_BYTES} bytes"
+                    )));
+                }
                 return Ok(Some(json.replace("{name}", &escaped_name)));
             }
         }

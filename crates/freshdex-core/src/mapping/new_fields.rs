@@ -66,6 +66,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Owned(std::mem::take(self)),
             new_fields: Some(new_fields),
+            mappings_bytes: 0,
             checks_all_objects: false,
             first_integers: BTreeMap::new(),
             copies: BTreeMap::new(),
@@ -132,6 +133,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Borrowed(self),
             new_fields: None,
+            mappings_bytes: 0,
             checks_all_objects,
             copies: BTreeMap::new(),
             first_integers: BTreeMap::new(),
@@ -145,6 +147,8 @@ struct Visitor<'a> {
     schema: Cow<'a, Schema>,
     /// `None` if the first new field is an error.
     new_fields: Option<&'a mut Vec<NewField>>,
+    /// The size of this document's new fields, each of which can be a copy of a large dynamic template.
+    mappings_bytes: usize,
     /// Whether a scalar for an object is an error even under `dynamic: false`.
     checks_all_objects: bool,
     /// The JSON text of the value that has mapped each new integer field, by path.
@@ -266,6 +270,7 @@ impl Visitor<'_> {
             path: path.to_owned(),
             mapping_json: self.map_copy_targets(path, mapping_json, value)?,
         };
+        NewField::reserve_size(std::slice::from_ref(&field), &mut self.mappings_bytes)?;
         let copies = self.copies.entry(path.to_owned()).or_default();
         self.schema.to_mut().add_new_field(&field, copies)?;
         if !copies.is_empty() {
