@@ -211,16 +211,24 @@ impl<'s, 'a> Transcoder<'s, 'a> {
         if !memtable.read_ordinals(list, view.visible_count, ordinals, charge_work)? {
             return Ok(None);
         }
+        // A frequent word has many occurrences per entry. Only a sample and the filter need those.
+        let needs_occurrences = counts.is_rough || self.is_filtered;
+        if !needs_occurrences {
+            convert_to_postings(ordinals, frequencies);
+        }
         let live_count = estimate_rough_count(list, counts)
             .unwrap_or_else(|| count_memtable_entries(memtable, ordinals, view.version, counts));
         if self.is_filtered {
             retain_common(ordinals, &self.common_ordinals);
         }
         // A row that is replaced often leaves long lists of dead entries.
-        if 4 * live_count < ordinals.len() as u64 {
-            ordinals.retain(|&ordinal| !view.is_known_dead(ordinal));
+        let is_mostly_dead = 4 * live_count < ordinals.len() as u64;
+        if needs_occurrences {
+            convert_to_postings(ordinals, frequencies);
         }
-        convert_to_postings(ordinals, frequencies);
+        if is_mostly_dead {
+            remove_dead_postings(ordinals, frequencies, view);
+        }
         let max_frequency = frequencies
             .iter()
             .fold(0, |max, &frequency| max.max(frequency));
@@ -259,6 +267,20 @@ fn retain_common(ordinals: &mut Vec<u32>, common_ordinals: &[u32]) {
         }
     }
     ordinals.truncate(kept_count);
+}
+
+/// Removes the entries that `view` knows to be dead from the parallel `ordinals` and `frequencies`.
+fn remove_dead_postings(ordinals: &mut Vec<u32>, frequencies: &mut Vec<u8>, view: &SourceView) {
+    let mut kept_count = 0;
+    for index in 0..ordinals.len() {
+        if !view.is_known_dead(ordinals[index]) {
+            ordinals[kept_count] = ordinals[index];
+            frequencies[kept_count] = frequencies[index];
+            kept_count += 1;
+        }
+    }
+    ordinals.truncate(kept_count);
+    frequencies.truncate(kept_count);
 }
 
 /// Removes the repetitions from `ordinals`, and replaces `frequencies` with the number of each ordinal, up to 255.
