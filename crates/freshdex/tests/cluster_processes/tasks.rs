@@ -175,7 +175,7 @@ async fn stopping_node_answers_its_change_by_query_and_its_waits() -> Result<()>
 
 /// The official clients would repeat the script after 502, 503 and 504.
 async fn check_interrupted_update(stopped_node: usize, signal: Signal) -> Result<()> {
-    let (_directory, cluster) = start_with_rows(3, &["--drain-timeout=5s"]).await?;
+    let (_directory, mut cluster) = start_with_rows(3, &["--drain-timeout=5s"]).await?;
     let clients = cluster.get_clients().to_vec();
     let count_prices_from = async |price: u64| {
         let body = json!({"query": {"range": {"price": {"gte": price}}}});
@@ -200,6 +200,22 @@ async fn check_interrupted_update(stopped_node: usize, signal: Signal) -> Result
     let ((status, body), ()) = tokio::try_join!(send_update(0), stop_node)?;
     assert_eq!(status, 500, "{body}");
     assert_eq!(count_prices_from(2000).await?, 0);
+    wait_until(TIMEOUT, async || {
+        cluster.reap_nodes_except(&[]);
+        ensure!(!cluster.has_node(stopped_node), "the node has not exited");
+        Ok(())
+    })
+    .await?;
+    cluster.start_node(stopped_node)?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    // The restart repeats no batch, and the interrupted update blocks no later one.
+    assert_eq!(count_prices_from(2000).await?, 0);
+    let later_update = json!({"script": "ctx._source.price %= 1000"});
+    let response = clients[0]
+        .post_json("/items/_update_by_query", later_update)
+        .await?;
+    assert_eq!([&response["total"], &response["updated"]], [ROW_COUNT; 2]);
+    assert_eq!(count_prices_from(ROW_COUNT).await?, 0);
     Ok(())
 }
 
