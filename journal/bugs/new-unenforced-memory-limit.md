@@ -19,4 +19,11 @@ On a real node with `--memory-mib=128`, two kills at 512 MiB were followed by gr
 **Cost.** Under a watchdog, the node is killed three times instead of twice. Two ordinary kills while an index grows the heap past the option still close it on that node for 20 s.
 
 **Open.** A third ordinary kill, in the seconds in which the retry passes the option, makes the quarantine permanent: `known_issue_ordinary_kill_during_the_retry_is_permanent`.
-Its samples equal those of a watchdog's kill. Further retries would only trade it for an endless series of crashes.
+Its samples equal those of a watchdog's kill. A process cannot learn who sent SIGKILL, so any rule treats both alike:
+
+| Rule | Under a watchdog | After ordinary kills |
+|---|---|---|
+| Permanent after N marked kills | N crashes | The same issue, after N such kills |
+| Never permanent, with growing delays | Crashes without end, each interrupting the node's other indexes | The index returns |
+
+The watchdog is a documented configuration, and the other case needs a heap above the option and three kills that each hit a period of 5 s. So N stays 3.
