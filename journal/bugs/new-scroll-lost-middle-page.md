@@ -4,14 +4,20 @@
 
 **Cause.** The first id always advances.
 
-**No fix is possible.** `dd3df4c` promises that the first id "always returns the next page", and documents this loss. Compare two clients that keep it:
+**Partial fix.** If the connection fails or times out before the node has written the whole page, the client cannot have read it. The node then closes the
+scroll, and later requests get 404. That covers pages that exceed the socket's send buffer. A client that reaches the empty page before the node notices
+the failure still gets no error. No message changes, and no client without a fault is affected.
+`test_scroll_fails_after_a_page_for_its_first_id_could_not_be_sent` failed before.
+
+**No fix is possible for a page that was written.** `dd3df4c` promises that the first id "always returns the next page", and documents this loss. Compare two clients that keep it:
 
 | Client | Page 6 | Then | Needs |
 |---|---|---|---|
 | A | A proxy reads the response and drops it | The first id, on a new connection | Page 6, or an error |
 | B | Reads it, and the proxy replaces its connection | The first id, on a new connection | Page 7, and at last an empty page |
 
-The node sees the same bytes and connections from both, so it keeps the promise to B. The scroll helpers of `opensearch-py`, which pgsync uses, and of
+The node sees the same bytes and connections from both, up to the `DELETE`, so it keeps the promise to B. An error at each reconnect would fail every loop of `curl`
+commands, and any scroll whose proxy limits the requests of a connection. The scroll helpers of `opensearch-py`, which pgsync uses, and of
 `opensearch-js` send the id of the last response, and are not affected. The other documented connectors are sinks.
 
 **A regression that this showed.** The [404 after a reconnect](answer-18-scroll-retry-skips-last-page.md) broke that promise if B reconnected before

@@ -6,11 +6,14 @@ import os
 import random
 import re
 import signal
+import socket
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
+from urllib.parse import urlsplit
 
-from opensearchpy import NotFoundError, OpenSearch, Search, UpdateByQuery, helpers
+from opensearchpy import ConflictError, NotFoundError, OpenSearch, Search, UpdateByQuery, helpers
 
 from servers import REPOSITORY_ROOT, Json, run_freshdex
 
@@ -146,6 +149,35 @@ class PipelineTest(unittest.TestCase):
                 self.assertEqual(len({hit["_id"] for hit in itertools.chain([first_hit], scan)}), ROW_COUNT)
             except NotFoundError as error:
                 self.assertEqual(error.error, "search_context_missing_exception")
+
+    def test_scan_fails_if_its_retry_has_skipped_the_last_page(self) -> None:
+        self.load_rows()
+
+        def repeat_on_another_node(**arguments: Json) -> Json:
+            self.node_clients[1].scroll(**arguments)
+            return self.node_clients[2].scroll(**arguments)
+
+        # The repetition uses an open connection, so no node sees a reconnect.
+        self.node_clients[2].info()
+        with mock.patch.object(self.client, "scroll", repeat_on_another_node):
+            self.assertRaises(ConflictError, list, helpers.scan(self.client, index=INDEX_NAME, size=ROW_COUNT - 1))
+        self.wait_until_snapshots_are_released()
+
+    def test_scroll_fails_after_a_page_for_its_first_id_could_not_be_sent(self) -> None:
+        # A page is larger than the socket buffers.
+        page_size, padding = 24, {"padding": "x" * (1 << 20)}
+        helpers.bulk(self.client, [{"versions": padding}] * (3 * page_size), index=INDEX_NAME, chunk_size=2)
+        for node in self.nodes[:2]:
+            options = {"scroll": "1h", "size": page_size, "filter_path": "_scroll_id"}
+            first_id = self.node_clients[0].search(index=INDEX_NAME, **options)["_scroll_id"]
+            address = urlsplit(node.url)
+            with socket.socket() as connection:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+                connection.connect((address.hostname, address.port))
+                connection.sendall(f"GET /_search/scroll/{first_id} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+                self.assertEqual(connection.recv(12, socket.MSG_WAITALL), b"HTTP/1.1 200")
+            self.wait_until_snapshots_are_released()
+            self.assertRaises(NotFoundError, self.client.scroll, scroll_id=first_id)
 
     def test_update_by_query_reprices_and_indexes_added_fields(self) -> None:
         self.load_rows()

@@ -20,6 +20,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use crate::admission::ReadAdmission;
 use crate::body::DISCARD_TIMEOUT;
+use crate::contexts::{Call, ContextId, call_process};
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::protocol::{Connection, Stream};
@@ -208,6 +209,7 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let response = result.unwrap_or_else(|error| error.to_response());
+            let scroll_id = (response.advanced_scroll_id).filter(|_| response.status.is_success());
             let outcome = self
                 .wait_for_client(
                     pin!(connection.send_response(response, is_last)),
@@ -216,6 +218,9 @@ impl Worker {
                 .await;
             let traffic = connection.take_traffic();
             self.server.api.metrics.record_traffic(traffic);
+            if let Some(id) = scroll_id.filter(|_| connection.has_unsent_response) {
+                return Box::pin(self.close_scroll(id)).await;
+            }
             match outcome {
                 Some(Ok(true)) => {}
                 Some(Ok(false)) if is_last => break,
@@ -233,6 +238,17 @@ impl Worker {
             &Cell::new(false),
         )
         .await;
+    }
+
+    /// Ends a scroll whose page for the first id could not be sent, because a repetition of that id would skip the page.
+    async fn close_scroll(&self, id: ContextId) {
+        let call = Call::CloseScrolls(Some(id));
+        if let Err(error) = call_process(&self.server.api, id.process_id, call).await {
+            tracing::warn!(
+                reason = error.reason,
+                "cannot close a scroll whose page was not sent"
+            );
+        }
     }
 
     /// Fails only if the head is malformed.

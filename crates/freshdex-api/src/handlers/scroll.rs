@@ -242,11 +242,11 @@ fn is_later_page(response: &Response, id: ScrollId) -> bool {
 }
 
 /// Returns the ids in the member `name`: an array, or a comma-separated list. `None` is `_all`.
-fn list_ids(
+fn list_ids<T>(
     request: &Request<'_>,
     name: &str,
-    parse_text: fn(&str) -> Option<ContextId>,
-) -> Result<Vec<Option<ContextId>>, ApiError> {
+    parse_text: fn(&str) -> Option<T>,
+) -> Result<Vec<Option<T>>, ApiError> {
     if request.route.endpoint == Endpoint::CloseAllPointsInTime {
         return Ok(vec![None]);
     }
@@ -273,12 +273,25 @@ fn list_ids(
 }
 
 pub async fn close_scrolls(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let parse_text = |text: &str| Some(ScrollId::parse_text(text)?.context_id);
+    let ids = list_ids(request, "scroll_id", ScrollId::parse_text)?;
     let mut freed_count = 0;
-    for id in list_ids(request, "scroll_id", parse_text)? {
+    for id in &ids {
+        let id = id.map(|id| id.context_id);
         freed_count += call_all_processes(request.api, id, Call::CloseScrolls(id))
             .await?
             .len();
+    }
+    // The scroll helpers ignore a 404 of this request.
+    if let Some(id) = ids.iter().flatten().find(|id| id.indicates_skipped_page()) {
+        let reason = format!(
+            "scroll [{id}] is cleared, but its first id was sent again after it had returned the last page; \
+             if that response was lost, its hits are missing, so open the scroll again"
+        );
+        return Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "illegal_state_exception",
+            reason,
+        ));
     }
     let mut response = create_json_response(&json!({"succeeded": true, "num_freed": freed_count}));
     if freed_count == 0 {

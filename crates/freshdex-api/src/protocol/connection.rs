@@ -70,6 +70,8 @@ pub struct Connection {
     step_count: u8,
     /// Whether a response has been sent.
     pub is_reused: bool,
+    /// Whether a part of the last response has not been written to the stream.
+    pub has_unsent_response: bool,
     traffic: Traffic,
     /// Set when the input ends during [`Self::run_watched`].
     pub is_disconnected: Arc<AtomicBool>,
@@ -86,6 +88,7 @@ impl Connection {
             is_head_request: false,
             step_count: 0,
             is_reused: false,
+            has_unsent_response: false,
             traffic: Traffic::default(),
             is_disconnected: Arc::default(),
         }
@@ -335,6 +338,7 @@ impl Connection {
         write_head(&mut output, &response, is_reusable);
         output.extend_from_slice(copied_body);
         self.traffic.sent_bytes += output.len() + separate_body.len();
+        self.has_unsent_response = true;
         match separate_body {
             [] => self.stream.write_all(&output).await?,
             _ => {
@@ -343,6 +347,7 @@ impl Connection {
                     .await?
             }
         }
+        self.has_unsent_response = false;
         if is_reusable {
             self.stream.flush().await
         } else {

@@ -129,6 +129,28 @@ async fn first_scroll_id_does_not_skip_the_last_page_after_a_reconnect() {
     }
 }
 
+#[tokio::test]
+async fn clearing_a_scroll_reports_a_skipped_last_page() {
+    // Each client sends the first id twice. Only the first one has missed hits.
+    for (keys, keeps_first_id, expected_status) in [
+        (&["a", "b"][..], false, 409),
+        (&["a", "b"], true, 200),
+        (&["a"], false, 200),
+    ] {
+        let (server, request_line) = open_scroll_with_keys(keys).await;
+        server.send_request(&request_line, "").await;
+        let page = (server.send_request(&request_line, "").await).expect_json(200);
+        assert_eq!(page["hits"]["hits"][0], Value::Null);
+        let id = match keeps_first_id {
+            true => request_line.split_once('=').unwrap().1,
+            false => page["_scroll_id"].as_str().unwrap(),
+        };
+        let clearing_line = format!("DELETE /_search/scroll?scroll_id={id}");
+        (server.send_request(&clearing_line, "").await).expect_json(expected_status);
+        (server.send_request(&request_line, "").await).expect_json(404);
+    }
+}
+
 /// A loop of `curl` commands that keeps the first id sends the same requests, and needs the empty page.
 #[tokio::test]
 #[should_panic(expected = "known issue: the last page is skipped")]
