@@ -38,12 +38,24 @@ instead of its values. Each such paged or combined search therefore evaluates it
 
 **Why the remainder gets no error.** A later page names nothing of its first one. Let client A read its first page before the merge and the loss
 of the cache, and client B after both. Their requests for the second page are the same bytes, and find the same state. A needs the old candidates
-or an error, and B the new ones. Two partial rules were considered and not built:
+or an error, and B the new ones. Three partial rules were considered and not built:
 
 | Rule | Why it is worse |
 |---|---|
 | Fail a later page without cached candidates | It refuses a valid query that starts at `from`, and still answers A wrongly once B has filled the cache |
+| Fail it only if a merge has followed the shard's last write | That is the lasting state of any index after a load, so the same valid query is refused, and B still hides the case from A |
 | Search paged clauses exactly in a small index | The pages would always disagree with the same clause in one response wherever that misses a neighbor |
+
+**Why it gets no right answer either.** After the loss of the cache, the second page is computed from the query and the store alone. To agree with a
+first page from before the merge, one of these must hold, and there is no other input:
+
+| Condition | Consequence |
+|---|---|
+| The store has the first page's candidates | Each search that can be a first page waits for a PUT, and its object stays until the next write, without a bound on their number |
+| The store still has the searched files and quantizer, and replicas use them until the next write | An index that is loaded and then only searched never gets its trained index, and a forced merge has no effect |
+| The candidates do not depend on the files or the training | That is the exact search measured above, or an index that needs no training, which this engine lacks |
+
+A point in time is the request that names its first page, and it has no such case.
 
 **A flaky test.** The tests took their "untrained" answers while merges ran. On a busy machine the periodic flush and the training came first, which
 a delay of 16 s reproduced. They now pause merges until the forced one.
