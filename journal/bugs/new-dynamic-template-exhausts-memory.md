@@ -11,4 +11,4 @@ The same requests now leave the node below 300 MiB.
 **Test.** `dynamic_template_is_not_expanded_beyond_the_size_limit_of_a_mapping` failed before the fix.
 
 **Cost.** One more pass over a template for each new field. Each refused document still expands up to 2 MiB: a bulk of 1,000 took 115 s with the template of 900 KB, in a debug build on an overloaded machine.
-Writes and searches of another index took at most 0.4 s meanwhile.
+Writes and searches of another index took at most 0.51 s meanwhile, and the node peaked at 671 MiB.
