@@ -187,7 +187,7 @@ impl<'v, 'a> UpdateParts<'v, 'a> {
             script: body.find_member("script"),
             is_patch_upserted,
             is_upsert_scripted: get_flag("scripted_upsert", false),
-            detects_noop: get_flag("detect_noop", true),
+            detects_noop: get_flag("detect_noop", true) && !item.condition.is_external(),
         }
     }
 }

@@ -73,6 +73,13 @@ pub enum Condition {
     ExternalOrEqual(u64),
 }
 
+impl Condition {
+    /// A patch with such a condition is never a `noop`, because it stores the version.
+    pub fn is_external(self) -> bool {
+        matches!(self, Self::External(_) | Self::ExternalOrEqual(_))
+    }
+}
+
 /// The order is that of the members in a stored payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MemberName<'a> {

@@ -48,14 +48,7 @@ impl KeyState {
 pub fn detects_noop(operation: &Operation<'_>) -> bool {
     operation.semantics >= SemanticsVersion::V2
         && !operation.is_forced
-        && !is_external(operation.condition)
-}
-
-pub fn is_external(condition: Condition) -> bool {
-    matches!(
-        condition,
-        Condition::External(_) | Condition::ExternalOrEqual(_)
-    )
+        && !operation.condition.is_external()
 }
 
 /// Like [`decide_operation`], with the `_version` that the semantics of `operation` assign.

@@ -8,7 +8,7 @@ use freshdex_core::value_budget::{MAX_FIELD_VALUE_BYTES, ValueBudget, create_lim
 use freshdex_core::{EntryId, Result, Timestamp, Version};
 
 use super::change::{Outcome, RowChange};
-use super::condition::{KeyState, decide_change, detects_noop, is_external};
+use super::condition::{KeyState, decide_change, detects_noop};
 use super::lookahead::Finding;
 use super::patch::is_small_patch;
 use super::repair::REPAIR_END;
@@ -257,7 +257,7 @@ impl ShardWriter {
             Timestamp::ZERO
         };
         if operation.kind == OperationKind::Delete {
-            expiry = expiry.max(match is_external(operation.condition) {
+            expiry = expiry.max(match operation.condition.is_external() {
                 true => get_expiry(retention.external),
                 false => plain_expiry,
             });

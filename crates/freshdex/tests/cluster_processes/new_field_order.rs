@@ -338,3 +338,25 @@ async fn bulk_script_maps_the_first_value_of_an_empty_container() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn conflict_after_an_unchanged_versioned_patch_maps_no_field() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for version_type in ["external", "external_gte"] {
+        let format_patch = |version: u64, patch: Value| {
+            let action = json!({"_id": "1", "version": version, "version_type": version_type});
+            format!("{}\n{}\n", json!({"update": action}), json!({"doc": patch}))
+        };
+        let bodies = [
+            format_item("index", 1, json!({"stock": 3})),
+            format_patch(5, json!({"stock": 3})) + &format_patch(4, json!({"price": 9})),
+        ];
+        assert_eq!(
+            run_bulks(client, version_type, &bodies).await?,
+            json!([[201, 200, 409], {"stock": 3}, {"stock": {"type": "long"}}])
+        );
+    }
+    Ok(())
+}
