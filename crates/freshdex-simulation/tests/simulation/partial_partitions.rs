@@ -1,12 +1,13 @@
-//! Requests succeed through a node that reaches the coordinator, and no replica of a shard.
+//! Requests succeed through a node that is cut off from the replicas or the owner of a shard.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::network::LinkFault;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{SECOND, Topology, run_directed};
+use crate::{SECOND, Topology, run_directed, run_directed_with_config};
 
 /// For the path to each of the two replicas.
 const PATH_DETECTION_LIMIT: Duration = Duration::from_millis(1700);
@@ -72,4 +73,56 @@ fn search_succeeds_in_a_partial_partition() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn write_succeeds_while_its_owner_and_coordinator_is_cut_off() {
+    check_write_beside_isolated_coordinator(false);
+}
+
+#[test]
+#[should_panic(expected = "a write through the majority failed")]
+fn known_issue_flush_of_an_isolated_coordinator_fails_a_write() {
+    check_write_beside_isolated_coordinator(true);
+}
+
+fn check_write_beside_isolated_coordinator(is_flush_requested: bool) {
+    // The first node is both the coordinator and the owner.
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 1,
+        standby_count: 0,
+    };
+    let mut config = create_node_config();
+    config.freeze_interval = 3600 * SECOND;
+    run_directed_with_config(12, topology, &config, async |fixture| {
+        let (cluster, other_machines) = (&fixture.workload.cluster, [1, 2]);
+        other_machines
+            .iter()
+            .for_each(|&machine| cluster.start_node(machine));
+        let settings = serde_json::json!({"number_of_replicas": 1});
+        let update = fixture.workload.update_settings(&fixture.owner, &settings);
+        update.await.context("the gateway was killed")??;
+        sleep(5 * SECOND).await;
+        let status = cluster.wait_until_green().await?;
+        ensure!(
+            status.shards[0].owner.as_ref() == Some(&status.coordinator)
+                && fixture.owner.is_coordinator(),
+            "incomplete schedule: the coordinator does not own the shard"
+        );
+        let owner = [fixture.owner.process.machine];
+        (cluster.network).add_partition(&owner, &other_machines, LinkFault::Hold, 10 * SECOND);
+        let gateway = cluster.find_node(other_machines[fixture.seed as usize % 2]);
+        let write = fixture
+            .workload
+            .send_write(&gateway.context("the node has stopped")?);
+        sleep(SECOND / 20).await;
+        if is_flush_requested {
+            let index = fixture.workload.index.clone();
+            drop((fixture.owner).call_node(|node| async move { node.flush_index(&index).await }));
+        }
+        ensure!(write.await, "a write through the majority failed");
+        sleep(10 * SECOND).await;
+        Ok(())
+    });
 }
