@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, Response, run_process, wait_until
 
 HOST = "127.0.0.1"
@@ -111,7 +111,6 @@ class PartialStoreFaultTest(unittest.TestCase):
         shards = self.fetch_json(Request("GET", "/_freshdex/shards"))["shards"]
         return [shard["owner"] for shard in shards].count(node_id)
 
-    @expect_failure
     def test_drain_target_that_cannot_write_to_the_index_is_replaced(self) -> None:
         """No write precedes the handovers, so node-2 is still healthy when it gets a shard of node-1."""
         settings = {"number_of_shards": 12, "number_of_replicas": 0}

@@ -8,13 +8,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
 use super::Coordinator;
+use super::health::Severity;
+use super::progress::ShardProgress;
 use super::store_task::StoreTask;
 use super::takeover_probe::spawn_takeover_probes;
-use crate::catalog::{NodeId, ShardKey};
+use crate::catalog::{NodeId, Placement, ShardKey};
+use crate::replica::ReplicaState;
+use crate::replica::store_comparison::OUTLIER_FACTOR;
 use crate::rpc::Context;
 
 /// The second blocked owner in a row keeps the shard for this long, the third for three times as long, and so on.
@@ -25,11 +30,14 @@ const EXCLUSION_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
 /// A draining owner without any other successor tries an excluded node again after its period divided by this, once
-/// that node can read the shard.
+/// that node can read and write the shard's objects.
 const DRAIN_RETRY_DIVISOR: u32 = 10;
 
 /// An exclusion is forgotten after this many of its periods.
 const RETAINED_PERIOD_COUNT: u32 = 4;
+
+/// An unhealthy successor of a draining node counts as blocked once one of its PUTs has been unanswered for this long.
+const SUCCESSOR_PUT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The blocked takeovers of one shard since it last had an active owner.
 #[derive(Default)]
@@ -162,7 +170,7 @@ impl Exclusions {
 }
 
 impl Coordinator {
-    /// Only reports of cluster version 3 cause an exclusion, so every excluded node knows the probe.
+    /// Only cluster version 3 has exclusions, so every excluded node knows the probe.
     pub(super) fn poll_takeover_probes(&mut self, context: &Context) {
         for (&key, exclusions) in &mut self.exclusions.by_shard {
             let owner = (self.state.find_placement(key)).and_then(|placement| placement.owner);
@@ -181,6 +189,30 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether the PUTs of an unhealthy owner stall its takeover, while a draining standby could take writes.
+    /// Unless that owner counts as blocked, the standby does not replace it, or hands the shard back at once.
+    fn is_handover_stalled(&self, now: Time, shard: &ShardProgress, placement: &Placement) -> bool {
+        let get_severity = |node_id| self.health.get_summary().get_severity(node_id);
+        let find_put_age = |node_id| {
+            let observation = self.membership.find_observation(now, node_id)?;
+            (get_severity(node_id) < Severity::WithoutStore)
+                .then(|| observation.puts.pending.unwrap_or_default())
+        };
+        let owner = (placement.owner).filter(|owner| get_severity(*owner).is_unhealthy());
+        let Some(owner_put_age) = owner.and_then(find_put_age) else {
+            return false;
+        };
+        self.state.get_cluster_version() >= ClusterVersion::V3
+            && shard.is_takeover_slow(now)
+            && owner_put_age > SUCCESSOR_PUT_TIMEOUT
+            && placement.standbys.iter().any(|standby| {
+                self.state.draining.contains(standby)
+                    && shard.states.get(standby) == Some(&ReplicaState::Open)
+                    && find_put_age(*standby)
+                        .is_some_and(|age| age * OUTLIER_FACTOR < owner_put_age)
+            })
+    }
+
     pub(super) fn update_exclusions(&mut self, now: Time) {
         let exclusions = &mut self.exclusions;
         exclusions.remove_expired_entries(now);
@@ -197,12 +229,14 @@ impl Coordinator {
         let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
         for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
-            let is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch);
+            let is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch)
+                || self.is_handover_stalled(now, shard, placement);
             let Some(owner) = placement.owner.filter(|_| is_overdue) else {
                 continue;
             };
             // Until the switch, the child of a split moves only with its parent.
             let key = self.state.find_parent(key).unwrap_or(key);
+            let exclusions = &mut self.exclusions;
             exclusions.blocked_shards.insert(key);
             if exclusions.exclude_node(now, key, placement.epoch, owner) {
                 let node = self.state.members.get(&owner).map(|member| &member.name);

@@ -22,7 +22,7 @@ use crate::catalog::NodeId;
 use crate::rpc::{Alternative, Request, RequestKind};
 
 /// A request is slow only for this node once it has taken this many times as long as on a peer.
-pub(super) const OUTLIER_FACTOR: u32 = 3;
+pub(crate) const OUTLIER_FACTOR: u32 = 3;
 
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -51,9 +51,15 @@ pub(super) enum StoreClient {
 /// To any node: sends `copy_count` requests like `descriptor` at once, and replies when the store has answered all.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreProbeRequest {
-    client: StoreClient,
-    descriptor: RequestDescriptor,
-    copy_count: usize,
+    pub(super) client: StoreClient,
+    pub(super) descriptor: RequestDescriptor,
+    pub(super) copy_count: usize,
+}
+
+/// Returns where a probe may write in the shard that has an object at `path`.
+pub(crate) fn get_probe_file_path(path: &str, copy_index: usize) -> String {
+    let shard_directory = Vec::from_iter(path.split('/').take(3)).join("/");
+    format!("{shard_directory}/files/{PROBE_FILE_NAME}/{copy_index}")
 }
 
 /// Sends a conditional PUT to `path` that changes nothing, because its `If-Match` is false.
@@ -82,8 +88,7 @@ impl StoreProbeRequest {
                     send_refused_put(store, path, *size_bytes).await
                 }
                 StoreOperation::Put => {
-                    let shard_directory = Vec::from_iter(path.split('/').take(3)).join("/");
-                    let path = format!("{shard_directory}/files/{PROBE_FILE_NAME}/{copy_index}");
+                    let path = get_probe_file_path(path, copy_index);
                     store.put_object(&path, content.clone()).await
                 }
                 StoreOperation::ListObjects { offset } => match offset {

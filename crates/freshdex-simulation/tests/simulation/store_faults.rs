@@ -1,5 +1,7 @@
 //! A shard moves to a node that the store serves better, and stays where it is if all nodes share a fault.
 
+mod drain_targets;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -403,4 +405,34 @@ fn known_issue_stall_of_only_the_lease_key_stops_searches() {
         Ok(())
     });
     assert!(!has_waited.into_inner(), "known issue: a search waits");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow takeover is not interrupted")]
+fn known_issue_takeover_with_requests_of_one_second_delays_writes() {
+    let is_late = AtomicBool::new(false);
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(10 * SECOND).await;
+        let standby: usize = fixture.fetch_shard_status().await?.standbys[0].parse()?;
+        cluster.store.add_rule(15 * SECOND, move |request| {
+            let is_below_indexes =
+                !matches!(request.object_kind, ObjectKind::Lease | ObjectKind::Other);
+            (request.machine == standby && is_below_indexes)
+                .then_some(StoreFault::DelayRequest(SECOND))
+        });
+        cluster.kill_node(fixture.owner.process.machine);
+        sleep(5 * SECOND).await;
+        let gateway = fixture.choose_other_node();
+        is_late.fetch_or(
+            !fixture.commits_write_within(&gateway, SECOND / 2).await,
+            Relaxed,
+        );
+        sleep(15 * SECOND).await;
+        Ok(())
+    });
+    assert!(
+        !is_late.into_inner(),
+        "known issue: a slow takeover is not interrupted"
+    );
 }

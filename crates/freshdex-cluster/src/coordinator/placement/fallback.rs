@@ -21,7 +21,8 @@ impl Planner<'_> {
         self.draining.contains(&node_id) || self.get_severity(node_id).is_unhealthy()
     }
 
-    /// Adds a standby if each one of an unhealthy or draining `owner` cannot open the shard or has lost the store.
+    /// Adds a standby if each one of an unhealthy or draining `owner` cannot open the shard, has lost the store, or is
+    /// unhealthy and has failed to take the shard over.
     pub(super) fn add_alternative_standby(
         &self,
         shape: &IndexShape,
@@ -34,6 +35,7 @@ impl Planner<'_> {
         let is_blocked = |standby: &NodeId| {
             condition.blocked_replicas.contains(standby)
                 || self.get_severity(*standby) == Severity::WithoutStore
+                || (self.is_evicted(*standby) && condition.ineligible_successors.contains(standby))
         };
         let max_standby_count = shape.replica_count + MAX_ALTERNATIVE_STANDBY_COUNT;
         if self.is_evicted(owner)

@@ -469,10 +469,13 @@ impl Planner<'_> {
             !condition.failed_replicas.contains(standby)
                 || self.has_cache_space(condition, *standby)
         });
-        if placement
-            .list_replicas()
-            .all(|replica| self.get_severity(replica).is_unhealthy())
-        {
+        // A draining standby is removed after the takeover, which an unhealthy owner may never finish.
+        if placement.list_replicas().all(|replica| {
+            self.get_severity(replica).is_unhealthy()
+                || (condition.is_takeover_slow
+                    && replica != owner
+                    && self.draining.contains(&replica))
+        }) {
             placement.leaving.get_or_insert(owner);
         }
         self.add_alternative_standby(shape, condition, placement, owner);

@@ -1,0 +1,130 @@
+//! Drains that hand a shard to a node whose PUTs fail or are slow only below `indexes/`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};
+use tokio::time::{Instant, sleep};
+
+use super::FAULT_DURATION;
+use crate::{Fixture, SECOND, Topology, run_directed};
+
+fn is_affected_put(request: &StoreRequest, affects_only_log: bool) -> bool {
+    request.method == Method::Put
+        && match request.object_kind {
+            ObjectKind::Lease | ObjectKind::Other => false,
+            ObjectKind::Segment | ObjectKind::Seal => true,
+            ObjectKind::Manifest | ObjectKind::TableFile => !affects_only_log,
+        }
+}
+
+impl Fixture {
+    /// Applies `fault` to `target`, or else to the first node that claims a manifest. With a third node, it affects only
+    /// the log in two seeds of eight. Without one, the drain would then retry its target at growing intervals.
+    fn add_index_put_fault(&self, mut target: Option<usize>, fault: StoreFault) {
+        let store = &self.workload.cluster.store;
+        let affects_only_log = self.other_machines.len() > 1 && self.seed % 8 >= 6;
+        store.add_rule(FAULT_DURATION, move |request| {
+            if request.method == Method::Put && request.is_takeover_step() {
+                target.get_or_insert(request.machine);
+            }
+            (target == Some(request.machine) && is_affected_put(request, affects_only_log))
+                .then_some(fault)
+        });
+    }
+
+    /// Sends requests for 25 s from 1 s after the start of a drain. Those from `recovery_time` on must succeed in 1 s.
+    async fn check_recovery(&self, recovery_time: Duration) -> Result<()> {
+        let start_time = Instant::now();
+        sleep(SECOND).await;
+        self.send_requests(25 * SECOND).await;
+        sleep(FAULT_DURATION).await;
+        let history = self.workload.history.lock();
+        let calls = [history.summarize_writes(), history.summarize_reads()];
+        let slow_calls =
+            (calls.iter().flatten()).filter(|call| !call.is_success || call.latency > SECOND);
+        let last_time = slow_calls.map(|call| call.start_time).max();
+        let offset = last_time.map(|time| time.saturating_duration_since(start_time));
+        ensure!(
+            offset < Some(recovery_time),
+            "a call was slow or failed {offset:?} after the start of the drain"
+        );
+        Ok(())
+    }
+
+    async fn count_shards_of_owner(&self, machine: usize) -> Result<usize> {
+        let gateway = self.workload.cluster.choose_gateway().await;
+        let request = gateway.call_node(|node| async move { node.get_cluster_status().await });
+        let shards = request.await.context("the gateway has stopped")??.shards;
+        let name = Some(machine.to_string());
+        Ok(shards.iter().filter(|shard| shard.owner == name).count())
+    }
+}
+
+/// With several shards per node, the target is the coordinator in each odd seed.
+fn check_drain_to_unwritable_target(node_count: usize, shard_count: u32) {
+    for standby_count in 0..2 {
+        let topology = Topology {
+            node_count,
+            shard_count,
+            standby_count,
+        };
+        run_directed(8, topology, async |fixture| {
+            sleep(10 * SECOND).await;
+            let coordinator = fixture.find_coordinator().process.machine;
+            let (draining, target) = match shard_count > 1 && fixture.seed % 2 == 1 {
+                true => ((coordinator + 1) % node_count, Some(coordinator)),
+                false => (fixture.owner.process.machine, None),
+            };
+            fixture.add_index_put_fault(target, StoreFault::Fail);
+            fixture.spawn_drain(draining);
+            let check_drain = async {
+                sleep(20 * SECOND).await;
+                let owned_count = fixture.count_shards_of_owner(draining).await?;
+                ensure!(
+                    (owned_count > 0) == (node_count == 2),
+                    "the draining node owns {owned_count} shards"
+                );
+                Ok(())
+            };
+            tokio::try_join!(fixture.check_recovery(5 * SECOND), check_drain)?;
+            ensure!(fixture.count_shards_of_owner(draining).await? == 0);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn draining_node_replaces_its_only_successor_that_cannot_write_to_the_index() {
+    check_drain_to_unwritable_target(2, 1);
+}
+
+#[test]
+fn drain_tries_another_node_if_its_target_cannot_write_to_the_index() {
+    for node_count in [3, 5] {
+        check_drain_to_unwritable_target(node_count, 1);
+    }
+}
+
+#[test]
+fn drain_of_several_shards_avoids_a_target_that_cannot_write_to_the_index() {
+    for node_count in [3, 5] {
+        check_drain_to_unwritable_target(node_count, 4 * node_count as u32);
+    }
+}
+
+#[test]
+fn drain_to_the_only_other_node_finishes_although_its_puts_are_slow() {
+    let topology = Topology {
+        node_count: 2,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    run_directed(4, topology, async |fixture| {
+        sleep(10 * SECOND).await;
+        fixture.add_index_put_fault(None, StoreFault::DelayRequest(SECOND * 3 / 2));
+        (fixture.stop_node(fixture.owner.process.machine, 10 * SECOND)).await?;
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
