@@ -331,43 +331,69 @@ fn drain_tries_another_node_if_its_targets_have_lost_the_store() {
     });
 }
 
-/// Delays each download of all nodes or of only the standby, which is found unhealthy only in the latter case.
-fn check_slow_downloads(delay: Duration, is_shared: bool) {
+/// Applies `standby_fault` to each download of the standby, and delays those of the other nodes by `peer_delay`.
+fn check_slow_downloads(
+    node_count: usize,
+    standby_fault: StoreFault,
+    peer_delay: Duration,
+    expects_diagnosis: bool,
+) {
     let config = NodeConfig {
         freeze_bytes: 8 << 10,
         ..create_node_config()
     };
-    run_directed_with_config(8, create_topology(3, 1), &config, async |fixture| {
-        let standby: usize = fixture.fetch_shard_status().await?.standbys[0].parse()?;
-        let store = &fixture.workload.cluster.store;
-        store.add_rule(FAULT_DURATION, move |request| {
-            let is_download =
-                request.method != Method::Put && request.object_kind == ObjectKind::TableFile;
-            (is_download && (is_shared || request.machine == standby))
-                .then_some(StoreFault::DelayReply(delay))
-        });
-        let _clients = fixture.workload.start_clients(2, 100);
-        sleep(FAULT_DURATION + 15 * SECOND).await;
-        let diagnosis_count = fixture.sum_counters("stragglers").await;
-        match is_shared {
-            true => ensure!(
-                diagnosis_count == 0,
-                "known issue: shared slowness causes a diagnosis"
-            ),
-            false => ensure!(diagnosis_count > 0, "no diagnosis"),
-        }
-        Ok(())
-    });
+    run_directed_with_config(
+        8,
+        create_topology(node_count, 1),
+        &config,
+        async |fixture| {
+            let standby: usize = fixture.fetch_shard_status().await?.standbys[0].parse()?;
+            let store = &fixture.workload.cluster.store;
+            store.add_rule(FAULT_DURATION, move |request| {
+                let is_download =
+                    request.method != Method::Put && request.object_kind == ObjectKind::TableFile;
+                is_download.then_some(match request.machine == standby {
+                    true => standby_fault,
+                    false => StoreFault::DelayReply(peer_delay),
+                })
+            });
+            let _clients = fixture.workload.start_clients(2, 100);
+            sleep(FAULT_DURATION + 15 * SECOND).await;
+            let diagnosis_count = fixture.sum_counters("stragglers").await;
+            ensure!(
+                (diagnosis_count > 0) == expects_diagnosis,
+                "{diagnosis_count} diagnoses with {node_count} nodes, {standby_fault:?} and {peer_delay:?}"
+            );
+            Ok(())
+        },
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue: shared slowness causes a diagnosis")]
-fn known_issue_equally_slow_downloads_make_a_standby_unhealthy() {
-    check_slow_downloads(3 * SECOND, true);
-    check_slow_downloads(8 * SECOND, true);
+fn equally_slow_downloads_make_no_standby_unhealthy() {
+    for (node_count, delay) in [
+        (3, 3 * SECOND),
+        (3, 8 * SECOND),
+        (2, 5 * SECOND),
+        (5, 5 * SECOND),
+    ] {
+        check_slow_downloads(node_count, StoreFault::DelayReply(delay), delay, false);
+    }
 }
 
 #[test]
 fn standby_with_the_only_slow_downloads_is_unhealthy() {
-    check_slow_downloads(8 * SECOND, false);
+    check_slow_downloads(3, StoreFault::DelayReply(8 * SECOND), Duration::ZERO, true);
+}
+
+#[test]
+fn standby_whose_downloads_fail_or_are_far_slower_is_unhealthy_beside_slow_peers() {
+    for (node_count, standby_fault, peer_delay) in [
+        (3, StoreFault::DelayReply(8 * SECOND), SECOND * 6 / 5),
+        (3, StoreFault::Fail, 2 * SECOND),
+        (2, StoreFault::Fail, 8 * SECOND),
+        (5, StoreFault::Discard, 30 * SECOND),
+    ] {
+        check_slow_downloads(node_count, standby_fault, peer_delay, true);
+    }
 }
