@@ -18,6 +18,7 @@ use super::log_check::{
     is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::storage::manifest::{Manifest, ManifestObject};
+use super::storage::preload::LoadPurpose;
 use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::IndexState;
@@ -84,7 +85,7 @@ pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
         .await;
     let cached = CachedManifest::fetch_files(host, key, object, manifest).await?;
     drop(permit);
-    ReplicaStorage::open(host, key, &index.index, cached).await
+    ReplicaStorage::open(host, key, &index.index, cached, LoadPurpose::Standby).await
 }
 
 /// Fences every earlier owner and reads their log. Returns `None` if `epoch` is not the shard's newest.
@@ -282,7 +283,7 @@ async fn open_claimed(
     let (task, storage) = async move {
         let object = ManifestObject::new(&host.transfer_store, &index, key);
         let cached = CachedManifest::fetch_files(&host, key, object, manifest).await?;
-        ReplicaStorage::open(&host, key, &index.index, cached).await
+        ReplicaStorage::open(&host, key, &index.index, cached, LoadPurpose::Takeover).await
     }
     .remote_handle();
     let _task = events.host.runtime.spawn(Executor::Transfer, task);

@@ -34,7 +34,7 @@ use tokio::sync::Notify;
 use self::files::ShardFiles;
 use self::manifest::{Manifest, ManifestObject};
 use self::position_marker::PositionMarker;
-use self::preload::Preload;
+use self::preload::{LoadPurpose, Preload};
 use super::ReplicaHost;
 use super::quarantine::ApplyMarker;
 use crate::catalog::ShardKey;
@@ -176,11 +176,10 @@ impl ReplicaStorage {
             files,
             mut preload,
         }: CachedManifest,
+        purpose: LoadPurpose,
     ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
-        // Outside the idle scheduling class, because a failover may wait for it.
-        let pool = Pool::UrgentFlush;
         let loaded = preload
-            .take_shard(host, index, &files, &manifest.table, pool)
+            .take_shard(host, index, &files, &manifest.table, purpose)
             .await?;
         let allocation_account = host.open_allocation_account(key.index_id).await?;
         let (shard, writer) = allocation_account.track_job(|| loaded.start_shard())();

@@ -30,9 +30,17 @@ const MAX_CONCURRENT_LOAD_COUNT: usize = 8;
 const MAX_PERMITS_PER_LOAD: u64 = 8;
 const BYTES_PER_PERMIT: u64 = 128 << 10;
 
+#[derive(Clone, Copy)]
+pub(crate) enum LoadPurpose {
+    Preload,
+    Standby,
+    Takeover,
+}
+
+/// A load must not wait for the permits of those with a lower priority.
 struct LoadPermits {
     background: Semaphore,
-    /// A takeover must not wait for loads of a lower priority.
+    standby: Semaphore,
     urgent: Semaphore,
 }
 
@@ -41,17 +49,19 @@ impl Default for LoadPermits {
         let permit_count = MAX_CONCURRENT_LOAD_COUNT * MAX_PERMITS_PER_LOAD as usize;
         Self {
             background: Semaphore::new(permit_count),
+            standby: Semaphore::new(permit_count),
             urgent: Semaphore::new(permit_count),
         }
     }
 }
 
 impl LoadPermits {
-    /// Waits until a table with files of `size_bytes` may be loaded on `pool`.
-    async fn acquire_permits(&self, pool: Pool, size_bytes: u64) -> SemaphorePermit<'_> {
-        let semaphore = match pool {
-            Pool::Merge => &self.background,
-            _ => &self.urgent,
+    /// Waits until a table with files of `size_bytes` may be loaded for `purpose`.
+    async fn acquire_permits(&self, purpose: LoadPurpose, size_bytes: u64) -> SemaphorePermit<'_> {
+        let semaphore = match purpose {
+            LoadPurpose::Preload => &self.background,
+            LoadPurpose::Standby => &self.standby,
+            LoadPurpose::Takeover => &self.urgent,
         };
         let permit_count = (size_bytes / BYTES_PER_PERMIT).min(MAX_PERMITS_PER_LOAD) as u32;
         let result = semaphore.acquire_many(permit_count).await;
@@ -66,14 +76,14 @@ pub(super) struct Preload {
 }
 
 impl Preload {
-    /// Returns the shard at `manifest`. It is loaded on `pool` unless the preloaded one can advance to that.
+    /// Returns the shard at `manifest`. It is loaded unless the preloaded one can advance to that.
     pub(super) async fn take_shard(
         &mut self,
         host: &ReplicaHost,
         index: &Index,
         files: &ShardFiles,
         manifest: &TableManifest,
-        pool: Pool,
+        purpose: LoadPurpose,
     ) -> Result<PreloadedShard> {
         if let Some(mut shard) = self.shard.take() {
             shard.learn_definition(&index.definition);
@@ -89,7 +99,12 @@ impl Preload {
         }
         let size_bytes: u64 = manifest.list_files().map(|file| file.size_bytes).sum();
         let load_permits = &host.preloads.load_permits;
-        let _permit = load_permits.acquire_permits(pool, size_bytes).await;
+        let _permit = load_permits.acquire_permits(purpose, size_bytes).await;
+        let pool = match purpose {
+            LoadPurpose::Preload => Pool::Merge,
+            // Outside the idle scheduling class, because a failover may wait for it.
+            LoadPurpose::Standby | LoadPurpose::Takeover => Pool::UrgentFlush,
+        };
         load_shard(host, index, files, manifest.clone(), pool).await
     }
 
@@ -117,7 +132,7 @@ impl Preload {
         // If loading fails, all files are verified again.
         self.verified_files.clear();
         self.shard = Some(
-            self.take_shard(host, &index, &files, &manifest.table, Pool::Merge)
+            self.take_shard(host, &index, &files, &manifest.table, LoadPurpose::Preload)
                 .await?,
         );
         self.verified_files = all_files;
@@ -227,18 +242,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn preloads_and_takeovers_have_separate_concurrency_limits() {
+    fn preloads_standbys_and_takeovers_have_separate_concurrency_limits() {
         let permits = LoadPermits::default();
         let start_load =
-            |pool, size_bytes| permits.acquire_permits(pool, size_bytes).now_or_never();
-        let loads = [Pool::Merge, Pool::UrgentFlush]
-            .map(|pool| Vec::from_iter((0..512).filter_map(|_| start_load(pool, 10 << 20))));
+            |purpose, size_bytes| permits.acquire_permits(purpose, size_bytes).now_or_never();
+        let loads = [
+            LoadPurpose::Preload,
+            LoadPurpose::Standby,
+            LoadPurpose::Takeover,
+        ]
+        .map(|purpose| Vec::from_iter((0..512).filter_map(|_| start_load(purpose, 10 << 20))));
         assert_eq!(
             loads.each_ref().map(Vec::len),
-            [MAX_CONCURRENT_LOAD_COUNT; 2]
+            [MAX_CONCURRENT_LOAD_COUNT; 3]
         );
-        assert!(start_load(Pool::UrgentFlush, 1 << 10).is_some());
+        assert!(start_load(LoadPurpose::Takeover, 1 << 10).is_some());
         drop(loads);
-        assert!(start_load(Pool::UrgentFlush, 10 << 20).is_some());
+        assert!(start_load(LoadPurpose::Takeover, 10 << 20).is_some());
     }
 }
