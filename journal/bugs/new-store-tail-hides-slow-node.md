@@ -5,7 +5,7 @@ and one with 80% of its PUTs delayed by 2 s had no diagnosis for over 20 s.
 
 **Cause.** Every node was erratic. The healthy ones reported 3 s as their slowest PUT, and the faulty one its quickest as the median.
 
-**Partial fix.** A client is erratic from 12 of its last 32 PUTs, instead of 3 of 16. In the simulation:
+**First fix.** A client is erratic from 12 of its last 32 PUTs, instead of 3 of 16. In the simulation:
 
 | Threshold | No diagnosis 5 s after the fault, of 32 seeds: 25% of all PUTs slow | The same, 50% | Wrong diagnosis in 2 minutes, of 24 seeds: 25% or 35% take 2-4 s longer | The same, 50% |
 |---|---|---|---|---|
@@ -15,8 +15,23 @@ and one with 80% of its PUTs delayed by 2 s had no diagnosis for over 20 s.
 | 14 of 32 | 2 | 21 | 0 | 1 |
 | 24 of 64 | 2 | 28 | 0 | 1 |
 
-**Open.** From about a third of all PUTs, the fault is hidden as before, and no threshold that was tried changes that. It needs a measurement of the cancelled attempts in place of the constant 3 s, which was not tried.
+From about a third of all PUTs, the fault was hidden as before, with every threshold.
 
-**Tests.** `put_fault_is_usually_diagnosed_in_time_while_a_quarter_of_all_puts_is_hedged`, and `known_issue_put_fault_is_diagnosed_late_while_half_of_all_puts_is_hedged`.
+**Second fix.** A measurement replaces the constant 3 s. A node with 6 repeated PUTs among its last 32 sends probes without a hedge, one at a time, and an erratic one reports the slowest of the last 10 s.
+It keeps the 3 s unless three of them, and a sixth of all, would have been hedged, because a store can delay only other keys. Seconds until the diagnosis, as the median and maximum of 16 simulated seeds:
 
-**Cost.** A store that delays half of all PUTs by seconds again causes a wrong diagnosis now and then, which costs a failover.
+| All PUTs that take 0.3 s longer | The node's WAL PUTs hang: before | After | 80% of its PUTs take 2 s longer: before | After |
+|---|---|---|---|---|
+| 25% | 3, 6 | 3, 6 | 3, 4 | 3, 4 |
+| 35% | 6, 11 | 4, 5 | 5, 19 | 4, 10 |
+| 50% | 11, 12 | 4, 4 | 20 or more | 4, 6 |
+
+With 60% of all PUTs delayed for a minute, none of 12 seeds had a wrong diagnosis, before or after: by 0.3 s, by 0.1-1.5 s (on 2, 3 and 5 nodes), by 0.3 s with a tenth of those by 4 s, or by 0.3 s and 2-4 s in turns.
+
+**Open.** A node with some prompt PUTs reports its quickest as the median, so only its unanswered ones show the fault, and by chance that takes over 5 s. Without the rule for erratic clients, 2 of 96 seeds were late instead of 10.
+If the store delays all nodes' attempts by a second or more, a fault is still compared with up to 3 s.
+
+**Tests.** `put_fault_is_usually_diagnosed_within_eight_seconds_while_half_of_all_puts_is_hedged` failed before the second fix. `put_fault_is_usually_diagnosed_in_time_while_a_quarter_of_all_puts_is_hedged` covers the first,
+and `known_issue_put_fault_is_diagnosed_late_while_half_of_all_puts_is_hedged` the rest.
+
+**Cost.** A store that delays half of all PUTs by seconds again causes a wrong diagnosis now and then, which costs a failover. While a fifth of its PUTs is repeated, a node sends up to 10 more PUTs a second.

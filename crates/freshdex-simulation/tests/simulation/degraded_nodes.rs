@@ -415,33 +415,35 @@ fn put_fault_after_shared_slowness_stops_delaying_the_others() {
     }
 }
 
-/// Returns in how many seeds the owner is healthy after 5 s of its own PUT fault, while `tail_fraction` of all nodes'
+/// Returns in how many seeds the owner is healthy after `timeout` of its own PUT fault, while `tail_fraction` of all nodes'
 /// PUTs take 0.3 s longer. By seed, its WAL PUTs hang, or 80% of its PUTs take 2 s longer.
-fn count_late_diagnoses(tail_fraction: f64) -> usize {
+fn count_late_diagnoses(tail_fraction: f64, timeout: Duration) -> usize {
     let late_count = parking_lot::Mutex::new(0);
     run_directed(4 * SEED_COUNT, SMALL_TOPOLOGY, async |fixture| {
         let cluster = &fixture.workload.cluster;
         let (random, owner) = (cluster.random.clone(), fixture.owner.process.machine);
         let (fault_time, is_hanging) = (Instant::now() + 15 * SECOND, fixture.seed % 2 == 0);
-        cluster.store.add_rule(20 * SECOND, move |request| {
-            let is_faulty = request.machine == owner && Instant::now() >= fault_time;
-            if request.method != Method::Put {
-                None
-            } else if is_faulty && is_hanging && request.object_kind == ObjectKind::Segment {
-                Some(StoreFault::Discard)
-            } else if is_faulty && !is_hanging && random.draw_bool(0.8) {
-                Some(StoreFault::DelayRequest(2 * SECOND))
-            } else {
-                (random.draw_bool(tail_fraction))
-                    .then_some(StoreFault::DelayRequest(SECOND * 3 / 10))
-            }
-        });
+        cluster
+            .store
+            .add_rule(15 * SECOND + timeout, move |request| {
+                let is_faulty = request.machine == owner && Instant::now() >= fault_time;
+                if request.method != Method::Put {
+                    None
+                } else if is_faulty && is_hanging && request.object_kind == ObjectKind::Segment {
+                    Some(StoreFault::Discard)
+                } else if is_faulty && !is_hanging && random.draw_bool(0.8) {
+                    Some(StoreFault::DelayRequest(2 * SECOND))
+                } else {
+                    (random.draw_bool(tail_fraction))
+                        .then_some(StoreFault::DelayRequest(SECOND * 3 / 10))
+                }
+            });
         fixture.send_requests(15 * SECOND).await;
         ensure!(
             fixture.sum_counters("stragglers").await == 0,
             "a node was found unhealthy before the fault"
         );
-        fixture.send_requests(5 * SECOND).await;
+        fixture.send_requests(timeout).await;
         let is_late = fixture.sum_counters("stragglers").await == 0;
         *late_count.lock() += usize::from(is_late);
         Ok(())
@@ -451,16 +453,47 @@ fn count_late_diagnoses(tail_fraction: f64) -> usize {
 
 #[test]
 fn put_fault_is_usually_diagnosed_in_time_while_a_quarter_of_all_puts_is_hedged() {
-    let late_count = count_late_diagnoses(0.25);
+    let late_count = count_late_diagnoses(0.25, 5 * SECOND);
     assert!(late_count <= 10, "{late_count} of 32 diagnoses were late");
+}
+
+#[test]
+fn put_fault_is_usually_diagnosed_within_eight_seconds_while_half_of_all_puts_is_hedged() {
+    let late_count = count_late_diagnoses(0.5, 8 * SECOND);
+    assert!(late_count <= 6, "{late_count} of 32 diagnoses were late");
 }
 
 #[test]
 #[should_panic(expected = "known issue: a PUT fault is diagnosed late")]
 fn known_issue_put_fault_is_diagnosed_late_while_half_of_all_puts_is_hedged() {
     assert_eq!(
-        count_late_diagnoses(0.5),
+        count_late_diagnoses(0.5, 5 * SECOND),
         0,
         "known issue: a PUT fault is diagnosed late"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow WAL PUTs of all nodes cause a diagnosis")]
+fn known_issue_store_that_delays_only_wal_puts_makes_the_only_owner_unhealthy() {
+    let diagnosis_count = parking_lot::Mutex::new(0);
+    run_directed(SEED_COUNT / 2, SMALL_TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let random = cluster.random.clone();
+        cluster.store.add_rule(60 * SECOND, move |request| {
+            let is_wal_put =
+                request.method == Method::Put && request.object_kind == ObjectKind::Segment;
+            (is_wal_put && random.draw_bool(0.6))
+                .then(|| StoreFault::DelayRequest(random.draw_duration(2000..4000)))
+        });
+        fixture.send_requests(66 * SECOND).await;
+        let seed_diagnosis_count = fixture.sum_counters("stragglers").await;
+        *diagnosis_count.lock() += seed_diagnosis_count;
+        Ok(())
+    });
+    assert_eq!(
+        diagnosis_count.into_inner(),
+        0,
+        "known issue: slow WAL PUTs of all nodes cause a diagnosis"
     );
 }

@@ -39,7 +39,7 @@ pub use self::limits::RequestClass;
 use self::limits::RequestLimits;
 use self::pending::PendingRequests;
 pub use self::put_latency::PutLatency;
-use self::put_latency::PutTracker;
+use self::put_latency::{ERRATIC_LATENCY, PutTracker};
 pub use self::tracking::{RequestDescriptor, RequestTracker, StoreOperation, TrackedRequest};
 use crate::envelope::Record;
 
@@ -214,6 +214,25 @@ impl Store {
     /// Returns whether a hedge or a retry has completed any of the last PUTs of this store and its clones.
     pub fn has_repeated_puts(&self) -> bool {
         self.put_tracker.has_repeated_puts()
+    }
+
+    /// Returns whether [`Self::get_put_latency`] may soon depend on [`Self::send_unhedged_probe`].
+    pub fn needs_unhedged_probes(&self) -> bool {
+        self.put_tracker.needs_unhedged_probes()
+    }
+
+    /// Measures a single attempt to overwrite `path`. The caller sends one at a time.
+    pub async fn send_unhedged_probe(&self, path: &str, content: Bytes) {
+        let hedge_delay = self.get_schedule(content.len()).hedge_delay;
+        let start_time = self.runtime.get_time();
+        self.put_tracker.start_probe(start_time);
+        let put = self.send_put(path, &content, PutMode::Overwrite);
+        let latency = match self.runtime.run_with_timeout(ERRATIC_LATENCY, put).await {
+            Some(Ok(_)) => self.runtime.get_elapsed(start_time),
+            _ => ERRATIC_LATENCY,
+        };
+        let slow_latency = (latency > hedge_delay).then_some(latency);
+        (self.put_tracker).finish_probe(self.runtime.get_time(), slow_latency);
     }
 
     /// Returns the GETs and LISTs of this store and its clones.

@@ -38,6 +38,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// unanswered or PUTs need several attempts.
 const MAX_PROBE_COUNT: u32 = 8;
 
+const UNHEDGED_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Processes share this many probe objects, so none needs to be deleted.
 const PROBE_OBJECT_COUNT: u64 = 256;
 
@@ -65,6 +67,8 @@ pub(crate) struct HealthSensor {
     pub free_cache_bytes: u64,
     probes: [Option<StoreTask<()>>; MAX_PROBE_COUNT as usize],
     last_probe_time: Option<Time>,
+    unhedged_probe: Option<StoreTask<()>>,
+    next_unhedged_probe_time: Time,
     next_path_probe_time: Time,
     cache_error_count: u64,
     cache_error_end_time: Time,
@@ -104,6 +108,9 @@ impl HealthSensor {
             .is_some_and(|start_time| context.get_elapsed(start_time) > PROBE_THRESHOLD);
         if is_waiting || health.needs_store_probes || health.is_unhealthy(context.node_id) {
             self.poll_probe(context, host, puts);
+        }
+        if puts.maximum.is_some() && host.control_store.needs_unhedged_probes() {
+            self.poll_unhedged_probe(context, host);
         }
         let cache = &replicas.host.cache;
         self.free_cache_bytes = cache.get_free_bytes();
@@ -161,6 +168,19 @@ impl HealthSensor {
                 network.probe_path(peer_id);
             }
         }
+    }
+
+    fn poll_unhedged_probe(&mut self, context: &Context, host: &Arc<CoordinatorHost>) {
+        StoreTask::take_result(&mut self.unhedged_probe);
+        if self.unhedged_probe.is_some() || context.now < self.next_unhedged_probe_time {
+            return;
+        }
+        self.next_unhedged_probe_time = context.now + UNHEDGED_PROBE_INTERVAL;
+        let path = get_slot_path(context, self.probes.len());
+        self.unhedged_probe = Some(StoreTask::spawn(host, |host| async move {
+            let store = &host.control_store;
+            store.send_unhedged_probe(&path, PROBE_CONTENT.into()).await;
+        }));
     }
 
     /// Writes to every endpoint of the store, as a WAL does, so that a failed endpoint affects all nodes alike.
