@@ -37,3 +37,5 @@ workload (one node, 250,000 writes/s). The other has 2 cores, 400,000 texts of 6
 
 The later medians include a single node's GET per view. The second load saturates its node for seconds on every build, and the
 searches without a sort time out as often as the sorted ones.
+
+The remaining timeouts had [another cause](new-frequent-words-saturate-node.md), which is fixed.
