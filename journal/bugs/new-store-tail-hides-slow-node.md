@@ -28,7 +28,7 @@ It keeps the 3 s unless three of them, and a sixth of all, would have been hedge
 
 With 60% of all PUTs delayed for a minute, none of 12 seeds had a wrong diagnosis, before or after: by 0.3 s, by 0.1-1.5 s (on 2, 3 and 5 nodes), by 0.3 s with a tenth of those by 4 s, or by 0.3 s and 2-4 s in turns.
 
-**Open.** A node with some prompt PUTs reports its quickest as the median, so only its unanswered ones show the fault, and by chance that takes over 5 s. Without the rule for erratic clients, 2 of 96 seeds were late instead of 10.
+**Open.** A node with some prompt PUTs reports its quickest as the median, so only its unanswered ones show the fault, and by chance that takes over 5 s. Without the rule for erratic clients, 2 of 96 seeds were late instead of 9.
 If the store delays all nodes' attempts by a second or more, a fault is still compared with up to 3 s.
 
 **Tests.** `put_fault_is_usually_diagnosed_within_eight_seconds_while_half_of_all_puts_is_hedged` failed before the second fix. `put_fault_is_usually_diagnosed_in_time_while_a_quarter_of_all_puts_is_hedged` covers the first,
