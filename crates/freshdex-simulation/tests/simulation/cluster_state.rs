@@ -269,11 +269,13 @@ fn replaced_states_are_collected_and_a_lost_catalog_is_written_again() {
             store.set_objects(objects);
             sleep(245 * SECOND).await;
             let objects = store.list_objects();
+            let incarnation = &decode_object(&objects[LEASE_PATH])["state"]["incarnation"];
+            let probe_directory = format!("cluster/{incarnation}/probes/");
             let paths: Vec<_> = objects
                 .keys()
                 .filter(|path| path.starts_with("cluster/"))
                 // Any slow takeover writes one of a fixed set of latency probes, which are never deleted.
-                .filter(|path| path.split('/').nth(2) != Some("probes"))
+                .filter(|path| !path.starts_with(&probe_directory))
                 .cloned()
                 .collect();
             let expected = [

@@ -144,8 +144,9 @@ impl LeaseHolder {
 
 #[cfg(test)]
 mod tests {
-    use super::super::create_parameters;
+    use super::super::{create_parameters, is_quorum};
     use super::*;
+    use crate::catalog::ClusterState;
 
     const MS: Duration = Duration::from_millis(1);
 
@@ -200,5 +201,34 @@ mod tests {
         assert_eq!(holder.list_voter_candidates(5700 * MS), [NodeId(3)]);
         assert_eq!(holder.list_supporters(5700 * MS).count(), 1);
         assert_eq!(holder.list_voter_candidates(6200 * MS), []);
+    }
+
+    #[test]
+    fn quorum_needs_more_than_half_of_the_cluster_or_an_accepted_tie() {
+        let holder = create_holder(&[1, 3], &[2, 3]);
+        // The time, the draining nodes, whether a tie is accepted, and the largest cluster size with a quorum.
+        let cases: [(u32, &[u64], bool, usize); 7] = [
+            (5600, &[], false, 5),
+            (5600, &[], true, 6),
+            (5700, &[], false, 1),
+            (5700, &[], true, 2),
+            (5600, &[2], false, 4),
+            (5600, &[1, 2], true, 4),
+            (5600, &[4], false, 5),
+        ];
+        for (time_ms, draining, accepts_tie, expected_max_size) in cases {
+            let state = ClusterState {
+                draining: draining.iter().copied().map(NodeId).collect(),
+                ..ClusterState::default()
+            };
+            for cluster_size in 1..=8 {
+                let supporters = holder.list_supporters(time_ms * MS);
+                assert_eq!(
+                    is_quorum(supporters, &state, cluster_size, accepts_tie),
+                    cluster_size <= expected_max_size,
+                    "size {cluster_size} at {time_ms} ms, draining {draining:?}, tie {accepts_tie}"
+                );
+            }
+        }
     }
 }
