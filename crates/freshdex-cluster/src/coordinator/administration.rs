@@ -65,6 +65,8 @@ pub(crate) enum Administration {
     },
     /// From cluster version 3 on. Keeps the mapping of an index unchanged for a while, so that a write can commit.
     DelayMappingMerges(IndexId, Duration),
+    /// From cluster version 3 on. Returns the catalog version of a lease record that was sent after this request arrived.
+    ConfirmCatalogVersion,
 }
 
 impl Administration {
@@ -95,6 +97,7 @@ pub(crate) enum AdministrationReply {
     StateUpdate(Box<StateUpdate>),
     /// This copy of an [`Administration::Expiring`] had no effect.
     Expired,
+    CatalogVersion(u64),
 }
 
 impl Request for Administration {
@@ -215,6 +218,9 @@ impl Coordinator {
             Administration::DelayMappingMerges(index_id, delay) => {
                 self.delay_mapping_merges(index_id, delay);
                 return drop(sender.send(Ok(AdministrationReply::Done)));
+            }
+            Administration::ConfirmCatalogVersion => {
+                return self.renewal.reply_after_renewal(sender);
             }
             Administration::GetStateUpdate { known_revision } => {
                 let update = Box::new(self.state_sender.create_update(known_revision));

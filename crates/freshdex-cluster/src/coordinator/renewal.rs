@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::Result;
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::envelope::Record;
+use tokio::sync::oneshot;
 
+use super::administration::AdministrationReply;
 use super::departures::Departures;
 use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters, create_unique_time};
 use super::losses::Losses;
@@ -56,6 +59,8 @@ pub(super) struct LeaseRenewal {
     /// The nodes that answered this node's pings before its claim. They stand in for the first grants.
     supporters: Vec<NodeId>,
     is_outpaced: bool,
+    /// The requests for the catalog version, each with the version of the record that answers it.
+    catalog_requests: Vec<(u64, oneshot::Sender<Result<AdministrationReply>>)>,
 }
 
 pub(super) enum RenewalOutcome {
@@ -92,6 +97,7 @@ impl LeaseRenewal {
             quorum_deadline: context.now + LEASE_DURATION,
             supporters,
             is_outpaced: false,
+            catalog_requests: Vec::new(),
             durable,
         }
     }
@@ -171,6 +177,17 @@ impl LeaseRenewal {
             && grant.probe_count >= RESIGNATION_PROBE_COUNT;
     }
 
+    /// Sends the catalog version once a PUT that starts after this call has succeeded.
+    pub(super) fn reply_after_renewal(
+        &mut self,
+        sender: oneshot::Sender<Result<AdministrationReply>>,
+    ) {
+        self.catalog_requests
+            .retain(|(_, sender)| !sender.is_closed());
+        self.catalog_requests
+            .push((self.sent_record.version + 1, sender));
+    }
+
     /// Returns the outcome of the last PUT, once.
     pub(super) fn take_outcome(&mut self, context: &Context) -> Option<RenewalOutcome> {
         let Some(durable) = StoreTask::take_result(&mut self.write)? else {
@@ -178,6 +195,14 @@ impl LeaseRenewal {
         };
         self.durable = durable;
         self.holder.confirm_renewal();
+        let DurableState { record, state, .. } = &self.durable;
+        for (_, sender) in
+            (self.catalog_requests).extract_if(.., |(version, _)| *version <= record.value.version)
+        {
+            drop(sender.send(Ok(AdministrationReply::CatalogVersion(
+                state.catalog_version,
+            ))));
+        }
         let put_duration = context.lease_now - self.holder.get_renewal_time();
         self.clock_lead =
             (put_duration * CLOCK_LEAD_PUT_COUNT).clamp(MIN_CLOCK_LEAD, MAX_CLOCK_LEAD);

@@ -76,10 +76,6 @@ impl Views {
         (state.last_request, is_first)
     }
 
-    pub(crate) fn get_last_request(&self) -> Time {
-        self.state.lock().last_request
-    }
-
     /// Returns the send time of a new request if a query needs one. While the last request is unanswered, `is_due` must
     /// also hold for the earliest time of the next.
     pub(super) fn start_request(

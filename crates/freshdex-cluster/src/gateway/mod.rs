@@ -4,6 +4,7 @@
 //! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
 
 mod catalog_confirmation;
+mod commit_confirmation;
 mod definition;
 mod export;
 pub(crate) mod forwarding;
@@ -31,6 +32,7 @@ use freshdex_core::service::{CallHandler, ReportSource};
 use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_runtime::Runtime;
 
+use self::commit_confirmation::CommitConfirmation;
 use self::inbox::WriteInbox;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
@@ -51,6 +53,7 @@ pub(crate) struct Gateway {
 
     write_inbox: Arc<WriteInbox>,
     write_credits: Arc<CreditPool>,
+    commit_confirmation: Arc<CommitConfirmation>,
     staging: staging::StagingState,
     read_window: ReadWindow,
     /// What the scrolls of this node keep between their pages.
@@ -75,6 +78,11 @@ impl Gateway {
             config: context.config.clone(),
             runtime: context.runtime.clone(),
             metrics: context.metrics.clone(),
+            commit_confirmation: CommitConfirmation::new(
+                context,
+                coordinator.clone(),
+                &replicas.control_store,
+            ),
             replicas,
             coordinator,
 

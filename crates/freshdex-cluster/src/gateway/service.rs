@@ -111,7 +111,7 @@ impl Gateway {
         if operations.is_some() {
             credit.reserve_bytes(size_bytes as u64)?;
         }
-        let preceding_request = self.start_commit_confirmation();
+        let round = self.commit_confirmation.request_round();
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let request = WriteRequest {
@@ -148,8 +148,7 @@ impl Gateway {
                 "the node is stopping",
             ))
         })?;
-        self.confirm_commit(index, preceding_request, reply.send_time)
-            .await?;
+        self.confirm_commit(index, round, reply.send_time).await?;
         Ok(reply)
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::{Error, Result};
 use freshdex_runtime::Time;
 
 use super::Gateway;
@@ -21,63 +21,7 @@ use crate::metrics::{Counter, Stage};
 /// A request for a view is repeated at this interval, in case a message was lost.
 const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Writes request a view at most this often while they commit, so that most of them find one when they end.
-const WRITE_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
-
 impl Gateway {
-    /// Returns the argument of [`Self::confirm_commit`] for a write that starts now.
-    pub(super) fn start_commit_confirmation(&self) -> Time {
-        let last_request = self.coordinator.views.get_last_request();
-        if self.runtime.get_lease_time() >= last_request + WRITE_REQUEST_INTERVAL {
-            self.coordinator.request_view();
-        }
-        last_request
-    }
-
-    /// Fails unless `index` or its descendant existed after the start of a write that has committed.
-    ///
-    /// No seal fences the owners of a deleted index, and a replaced coordinator whose clock has stopped still publishes.
-    /// The wait counts toward the timeout of the write's outcome, which began at `send_time`.
-    pub(super) async fn confirm_commit(
-        &self,
-        index: &Index,
-        preceding_request: Time,
-        send_time: Time,
-    ) -> Result<()> {
-        // A pause of this node alone may have begun after the start of the write.
-        let preceding_request = match self.coordinator.views.is_coordinator() {
-            true => self.coordinator.views.get_last_request(),
-            false => preceding_request,
-        };
-        let has_index = |view: View| view.publication.indexes.get(&index.id).is_some();
-        if (self.coordinator.views.select_view(preceding_request)).is_some_and(has_index) {
-            return Ok(());
-        }
-        let attempt = || async {
-            self.coordinator.request_view();
-            if has_index(self.wait_for_view(preceding_request).await?) {
-                return Ok(());
-            }
-            let state = self.attempt_current_state().await?;
-            match state.indexes.contains_key(&index.id) || state.find_descendant(index.id).is_some()
-            {
-                true => Ok(()),
-                false => Err(Error::index_not_found(&index.definition.name)),
-            }
-        };
-        let timeout =
-            (self.config.write_timeout * 2).saturating_sub(self.runtime.get_elapsed(send_time));
-        let confirmation = Box::pin(self.retry_while_unavailable(attempt));
-        let result = self.runtime.run_with_timeout(timeout, confirmation).await;
-        let result = result.unwrap_or_else(|| Err(self.coordinator.explain_outage()));
-        result.map_err(|error| {
-            Error::new(
-                ErrorKind::OutcomeUnknown,
-                format!("the write was committed, but not confirmed: {error}"),
-            )
-        })
-    }
-
     /// Runs `read` on a view that has `index`.
     pub(super) async fn read_with_view<T, F>(
         &self,
@@ -141,7 +85,7 @@ impl Gateway {
         self.wait_for_view(self.coordinator.request_view()).await
     }
 
-    async fn wait_for_view(&self, preceding_request: Time) -> Result<View> {
+    pub(super) async fn wait_for_view(&self, preceding_request: Time) -> Result<View> {
         let views = &self.coordinator.views;
         let arrival_time = self.runtime.get_lease_time();
         let mut retry_time = arrival_time + REQUEST_RETRY_INTERVAL;

@@ -241,6 +241,14 @@ impl Fixture {
         decode_object(&self.workload.cluster.store.list_objects()[LEASE_PATH])
     }
 
+    pub(crate) fn fail_lease_gets(&self, machines: Vec<usize>, duration: Duration) {
+        (self.workload.cluster.store).add_rule(duration, move |request| {
+            let is_lease_get =
+                request.method == Method::Get && request.object_kind == ObjectKind::Lease;
+            (is_lease_get && machines.contains(&request.machine)).then_some(StoreFault::Fail)
+        });
+    }
+
     /// Stores `record` as its holder would after `renewal_count` further renewals.
     fn store_lease_record(&self, mut record: Value, renewal_count: u64) -> Result<()> {
         let version = record["version"]
@@ -460,13 +468,44 @@ fn replaced_coordinator_with_a_stopped_clock_acknowledges_no_write_to_a_deleted_
 }
 
 #[test]
-#[should_panic(expected = "known issue: a write to a deleted index is acknowledged")]
-fn known_issue_all_voters_with_stopped_clocks_acknowledge_a_write_to_a_deleted_index() {
+fn all_voters_with_stopped_clocks_acknowledge_no_write_to_a_deleted_index() {
     run_directed(SEED_COUNT, create_replicated_topology(5), async |fixture| {
         ensure!(
             !write_after_missed_deletion(fixture, true).await?,
-            "known issue: a write to a deleted index is acknowledged"
+            "lost write: it was acknowledged in a deleted index"
         );
+        Ok(())
+    });
+}
+
+/// Only the coordinator can then confirm the write, and its renewals fail.
+#[test]
+fn write_to_a_deleted_index_is_not_acknowledged_while_gets_of_the_lease_fail() {
+    run_directed(SEED_COUNT, create_replicated_topology(5), async |fixture| {
+        let machine = fixture.find_coordinator().process.machine;
+        fixture.fail_lease_gets(vec![machine], 60 * SECOND);
+        ensure!(
+            !write_after_missed_deletion(fixture, true).await?,
+            "lost write: it was acknowledged in a deleted index"
+        );
+        sleep(60 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_continue_while_all_gets_of_the_lease_fail() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.fail_lease_gets(cluster.list_machines(), 5 * SECOND);
+        let write_later = async |number: u32| {
+            sleep(number * 10 * MILLISECOND).await;
+            let gateway = cluster.choose_gateway().await;
+            timeout(SECOND / 2, fixture.workload.send_write(&gateway)).await == Ok(true)
+        };
+        let results = join_all((0..400).map(write_later)).await;
+        ensure!(!results.contains(&false), "a write failed or was late");
+        sleep(SECOND).await;
         Ok(())
     });
 }

@@ -269,15 +269,16 @@ fn confirmation_of_a_late_commit_ends_within_the_outcome_timeout() {
         fixture.block_messages(
             &[gateway.process.machine],
             &cluster.list_machines(),
-            "ViewRequest",
+            "Request",
             40 * SECOND,
         );
+        fixture.fail_lease_gets(vec![gateway.process.machine], 40 * SECOND);
         cluster.store.add_rule(17 * SECOND, |request| {
             (request.object_kind == ObjectKind::Segment).then_some(StoreFault::Hold)
         });
         ensure!(
             !fixture.workload.send_write(&gateway).await,
-            "the write was confirmed without a view"
+            "the write was confirmed without the store"
         );
         sleep(30 * SECOND).await;
         // The gateway's clock can be 2.3% slow.

@@ -1,0 +1,181 @@
+//! Confirms with the store that an index still existed when a write to it started.
+//!
+//! No seal fences the owners of a deleted index, and a replaced coordinator can still publish if its clock has stopped.
+//!
+//! Invariant: a *round* is confirmed only once this node has a catalog at least as new as the stored one at the round's
+//! start. A write needs a round that started after the write did. No clock is involved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_runtime::{Executor, Runtime, Time};
+use freshdex_wal::Store;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use super::Gateway;
+use crate::catalog::{LEASE_PATH, LeaseRecord};
+use crate::coordinator::CoordinatorHost;
+use crate::coordinator::administration::{Administration, AdministrationReply};
+use crate::rpc::{Alternative, Context, Endpoint};
+
+/// The rounds overlap each other and the WAL's PUTs, so that most writes are confirmed before they commit.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_ROUND_COUNT: usize = 8;
+
+/// A round also asks the coordinator once its GET has taken this long, so a gateway needs no working store connection.
+const COORDINATOR_REQUEST_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub(super) struct CommitConfirmation {
+    endpoint: Arc<Endpoint>,
+    coordinator: Arc<CoordinatorHost>,
+    store: Store,
+    runtime: Runtime,
+    schedule: Mutex<RoundSchedule>,
+    round_permits: Semaphore,
+    confirmed_round: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct RoundSchedule {
+    started_round: u64,
+    next_start_time: Time,
+    /// A task waits to start the round after `started_round`.
+    is_scheduled: bool,
+}
+
+impl CommitConfirmation {
+    pub(super) fn new(
+        context: &Context,
+        coordinator: Arc<CoordinatorHost>,
+        store: &Store,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            endpoint: context.endpoint.clone(),
+            coordinator,
+            store: store.without_tracking(),
+            runtime: context.runtime.clone(),
+            schedule: Mutex::default(),
+            round_permits: Semaphore::new(MAX_CONCURRENT_ROUND_COUNT),
+            confirmed_round: watch::Sender::new(0),
+        })
+    }
+
+    /// Returns a round that starts after this call.
+    pub(super) fn request_round(self: &Arc<Self>) -> u64 {
+        let mut schedule = self.schedule.lock();
+        let round = schedule.started_round + 1;
+        if !std::mem::replace(&mut schedule.is_scheduled, true) {
+            drop(schedule);
+            let task = self.clone().run_round(round).boxed();
+            self.runtime.spawn_task(Executor::Control, task);
+        }
+        round
+    }
+
+    /// Returns once `round` or a later one is confirmed.
+    async fn wait_for_round(&self, round: u64) {
+        let mut receiver = self.confirmed_round.subscribe();
+        drop(receiver.wait_for(|confirmed| *confirmed >= round).await);
+    }
+
+    async fn run_round(self: Arc<Self>, round: u64) {
+        let _permit = self.round_permits.acquire().await;
+        let start_time = self.schedule.lock().next_start_time;
+        let delay = start_time.saturating_sub(self.runtime.get_time());
+        if !delay.is_zero() {
+            self.runtime.sleep(delay).await;
+        }
+        *self.schedule.lock() = RoundSchedule {
+            started_round: round,
+            next_start_time: self.runtime.get_time() + MIN_ROUND_INTERVAL,
+            is_scheduled: false,
+        };
+        let catalog_version = tokio::select! {
+            biased;
+            () = self.wait_for_round(round) => return,
+            version = self.read_catalog_version() => version,
+            version = self.request_catalog_version() => version,
+        };
+        while self.endpoint.state.load().catalog_version < catalog_version {
+            self.runtime.sleep(STATE_POLL_INTERVAL).await;
+        }
+        self.confirmed_round
+            .send_modify(|confirmed| *confirmed = round.max(*confirmed));
+    }
+
+    /// Waits while the lease record is missing, corrupt or from another cluster.
+    async fn read_catalog_version(&self) -> u64 {
+        loop {
+            if let Ok(Some(record)) = self.store.get_record::<LeaseRecord>(LEASE_PATH).await
+                && record.value.state.incarnation == self.endpoint.state.load().incarnation
+            {
+                return record.value.state.catalog_id.map_or(0, |id| id.sequence);
+            }
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn request_catalog_version(&self) -> u64 {
+        self.runtime.sleep(COORDINATOR_REQUEST_DELAY).await;
+        loop {
+            let state = self.endpoint.state.load_full();
+            if state.get_cluster_version() >= ClusterVersion::V3 {
+                let call = self.endpoint.call_node(
+                    &self.coordinator,
+                    state.coordinator,
+                    Administration::ConfirmCatalogVersion,
+                    Alternative::Successor,
+                );
+                if let Ok(AdministrationReply::CatalogVersion(version)) = call.await {
+                    return version;
+                }
+            }
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+impl Gateway {
+    /// Fails unless `index` or its descendant existed after the start of a write that has committed.
+    ///
+    /// `round` was requested at that start. The wait counts toward the timeout of the write's outcome, which began at
+    /// `send_time`.
+    pub(super) async fn confirm_commit(
+        &self,
+        index: &Index,
+        round: u64,
+        send_time: Time,
+    ) -> Result<()> {
+        let confirmation = async {
+            // This also refuses a write that was in flight during a pause of the coordinator.
+            if self.coordinator.views.is_coordinator() {
+                let attempt = || self.wait_for_view(self.coordinator.request_view());
+                Box::pin(self.retry_while_unavailable(attempt)).await?;
+            }
+            self.commit_confirmation.wait_for_round(round).await;
+            let state = self.endpoint.state.load();
+            match state.indexes.contains_key(&index.id) || state.find_descendant(index.id).is_some()
+            {
+                true => Ok(()),
+                false => Err(Error::index_not_found(&index.definition.name)),
+            }
+        };
+        let timeout =
+            (self.config.write_timeout * 2).saturating_sub(self.runtime.get_elapsed(send_time));
+        let result = self.runtime.run_with_timeout(timeout, confirmation).await;
+        let result = result.unwrap_or_else(|| Err(self.coordinator.explain_outage()));
+        result.map_err(|error| {
+            Error::new(
+                ErrorKind::OutcomeUnknown,
+                format!("the write was committed, but not confirmed: {error}"),
+            )
+        })
+    }
+}
