@@ -35,6 +35,10 @@ pub(crate) struct LeaseRecord {
     pub is_released: bool,
     /// The node count that defines a quorum. It includes nodes that were recently lost.
     pub cluster_size: usize,
+    /// The drained nodes that `cluster_size` includes again, although the state does not show their return. From
+    /// cluster version 3 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub restarted_names: BTreeSet<String>,
     /// The names of the nodes that have left, each with the milliseconds for which it still holds the cluster version.
     /// They are negative afterward, until the name is forgotten.
     /// `None` while they are unknown, because an earlier release has written a record.
@@ -373,6 +377,7 @@ impl LeaseRecordV1 {
             clock_limit_micros: self.clock_limit_micros,
             is_released: self.is_released,
             cluster_size: 1,
+            restarted_names: BTreeSet::new(),
             departures: None,
             state: StateReference {
                 incarnation: 0,

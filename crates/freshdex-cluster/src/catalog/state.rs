@@ -159,6 +159,11 @@ impl ClusterState {
         first_id..first_id + self.created_index_count
     }
 
+    /// Returns whether `node_id` is a member that does not drain.
+    pub(crate) fn is_staying(&self, node_id: NodeId) -> bool {
+        self.members.contains_key(&node_id) && !self.draining.contains(&node_id)
+    }
+
     /// Adds a member. It replaces an earlier process of the same name, whose cache it probably has, as a standby.
     pub(crate) fn add_member(&mut self, member: &NodeDescriptor) {
         let is_predecessor =

@@ -431,6 +431,11 @@ impl Candidate {
             clock_limit_micros: start_micros + MIN_CLOCK_LEAD.as_micros() as u64,
             is_released: false,
             cluster_size,
+            // A minority counts only its own nodes.
+            restarted_names: previous_record
+                .filter(|record| record.cluster_size == cluster_size)
+                .map(|record| record.restarted_names.clone())
+                .unwrap_or_default(),
             departures: previous_record
                 .map_or(Some(BTreeMap::new()), |record| record.departures.clone()),
             state: previous_record.map_or_else(

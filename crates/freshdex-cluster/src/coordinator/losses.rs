@@ -65,20 +65,17 @@ impl Losses {
         previous: &ClusterState,
         next: &ClusterState,
     ) {
-        let is_staying = |state: &ClusterState, id| {
-            state.members.contains_key(&id) && !state.draining.contains(&id)
-        };
         for member in previous
             .members
             .values()
-            .filter(|member| !is_staying(next, member.id))
+            .filter(|member| !next.is_staying(member.id))
         {
             self.record_loss(now, previous, member);
         }
         for member in next
             .members
             .values()
-            .filter(|member| is_staying(next, member.id))
+            .filter(|member| next.is_staying(member.id))
         {
             self.take_loss(&member.name);
         }

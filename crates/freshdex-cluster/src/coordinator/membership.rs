@@ -1,8 +1,9 @@
 //! The coordinator's failure detector. A wrong suspicion costs a failover and never a right answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_runtime::Time;
 
 use super::health::Observation;
@@ -32,7 +33,9 @@ pub(super) struct Membership {
     /// The node count that defines a quorum.
     cluster_size: usize,
     /// The drained nodes that have joined again, and that `cluster_size` does not include yet.
-    restarted_count: usize,
+    uncounted_names: BTreeSet<String>,
+    /// Those that it includes. An earlier coordinator may have counted one without storing its return.
+    restarted_names: BTreeSet<String>,
     /// The processes whose quorum elected this coordinator. `cluster_size` includes them.
     electors: Vec<NodeId>,
     last_removal_time: Time,
@@ -77,7 +80,8 @@ impl Membership {
             .collect();
         Self {
             cluster_size,
-            restarted_count: 0,
+            uncounted_names: BTreeSet::new(),
+            restarted_names: BTreeSet::new(),
             electors: Vec::new(),
             last_removal_time: now,
             start_time: now,
@@ -106,6 +110,32 @@ impl Membership {
         self.cluster_size
     }
 
+    /// Returns the size for a lease record that names `stored_state`. A successor subtracts each drain that this state
+    /// lacks, so the size still includes those nodes.
+    pub(super) fn get_stored_cluster_size(&self, now: Time, stored_state: &ClusterState) -> usize {
+        let unstored_drains = (self.losses.list_losses(now))
+            .filter(|(_, loss)| loss.is_planned && stored_state.is_staying(loss.node_id));
+        self.cluster_size + unstored_drains.count()
+    }
+
+    /// Returns the value of `LeaseRecord::restarted_names` for a record that names `stored_state`.
+    pub(super) fn collect_restarted_names(&self, stored_state: &ClusterState) -> BTreeSet<String> {
+        if stored_state.get_cluster_version() < ClusterVersion::V3 {
+            return BTreeSet::new();
+        }
+        let mut names = self.restarted_names.clone();
+        for member in stored_state.members.values() {
+            if stored_state.is_staying(member.id) {
+                names.remove(&member.name);
+            }
+        }
+        names
+    }
+
+    pub(super) fn set_restarted_names(&mut self, names: BTreeSet<String>) {
+        self.restarted_names = names;
+    }
+
     /// Includes running nodes that are cut off from this one.
     pub(super) fn raise_cluster_size(&mut self, now: Time, node_count: usize) {
         self.cluster_size = self.cluster_size.max(node_count);
@@ -129,12 +159,15 @@ impl Membership {
     /// may have counted them already.
     pub(super) fn add_restarted_nodes(&mut self, known_node_count: usize) {
         let uncounted_count = known_node_count.saturating_sub(self.cluster_size);
-        self.cluster_size += std::mem::take(&mut self.restarted_count).min(uncounted_count);
+        self.cluster_size += self.uncounted_names.len().min(uncounted_count);
+        self.restarted_names.append(&mut self.uncounted_names);
     }
 
     pub(super) fn update_cluster_size(&mut self, now: Time, state: &ClusterState) {
         if now >= self.last_removal_time + CLUSTER_SIZE_RETENTION {
             self.cluster_size = self.cluster_size.min(state.members.len());
+            self.restarted_names
+                .retain(|name| state.members.values().any(|member| member.name == *name));
         }
         let is_counted = |node_id: &&NodeId| {
             self.is_reporting(now, **node_id) && !state.draining.contains(node_id)
@@ -219,6 +252,7 @@ impl Membership {
         if condition.is_draining && state.draining.insert(member.id) {
             tracing::info!(node = member.name, "node is draining");
             self.cluster_size = self.cluster_size.saturating_sub(1);
+            self.restarted_names.remove(&member.name);
             self.losses.record_loss(now, state, member);
             state.revision += 1;
         }
@@ -231,8 +265,9 @@ impl Membership {
         let loss = self.losses.take_loss(&member.name);
         if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss))
             && !self.electors.contains(&member.id)
+            && !self.restarted_names.contains(&member.name)
         {
-            self.restarted_count += 1;
+            self.uncounted_names.insert(member.name.clone());
         }
         // After a restart of all nodes, no one remembers a loss.
         let mut former_shards = report.cached_shards.clone();
@@ -427,5 +462,11 @@ mod tests {
         assert_eq!((state.members.len(), membership.get_cluster_size()), (1, 3));
         membership.update_cluster_size(removal_time + CLUSTER_SIZE_RETENTION, &state);
         assert_eq!(membership.get_cluster_size(), 1);
+    }
+
+    #[test]
+    fn tie_is_a_quorum_only_up_to_two_nodes() {
+        let results = [1, 2, 3, 4].map(|count| create_cluster(count).0.accepts_tie(NOW));
+        assert_eq!(results, [true, true, false, false]);
     }
 }

@@ -155,6 +155,7 @@ impl Coordinator {
         let cluster_size = durable.record.value.cluster_size;
         let last_publication = host.publication.read().clone().unwrap_or_default();
         let mut membership = Membership::new(context.now, &state, cluster_size, has_failed, losses);
+        membership.set_restarted_names(durable.record.value.restarted_names.clone());
         // A released lease is claimed as soon as a quorum has answered.
         if !was_released {
             membership.record_unanswered_pings(&[&supporters[..], &[context.node_id]].concat());
@@ -348,7 +349,7 @@ impl Coordinator {
         }
         self.result_relay.poll_relay(context, has_advanced);
         self.renewal
-            .poll_renewal(context, &self.state, self.membership.get_cluster_size());
+            .poll_renewal(context, &self.state, &self.membership);
         self.confirmation.poll_confirmation(
             context,
             &self.host,

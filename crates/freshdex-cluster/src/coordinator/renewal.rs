@@ -13,6 +13,7 @@ use super::administration::AdministrationReply;
 use super::departures::Departures;
 use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters, create_unique_time};
 use super::losses::Losses;
+use super::membership::Membership;
 use super::message::{Grant, LeaseHeartbeat};
 use super::store_task::StoreTask;
 use super::{CoordinationMessage, CoordinatorHost};
@@ -214,7 +215,7 @@ impl LeaseRenewal {
         &mut self,
         context: &mut Context,
         state: &ClusterState,
-        cluster_size: usize,
+        membership: &Membership,
     ) {
         if context.poll_deadline(self.next_heartbeat_time) {
             self.send_heartbeats(context, state);
@@ -245,7 +246,7 @@ impl LeaseRenewal {
         if self.write.is_none()
             && (self.uploaded.is_some() || context.poll_lease_deadline(renewal_time))
         {
-            self.start_renewal(context, cluster_size);
+            self.start_renewal(context, membership);
         }
     }
 
@@ -315,7 +316,7 @@ impl LeaseRenewal {
         }
     }
 
-    fn start_renewal(&mut self, context: &mut Context, cluster_size: usize) {
+    fn start_renewal(&mut self, context: &mut Context, membership: &Membership) {
         let previous = self.durable.record.clone();
         let (reference, state) = match self.uploaded.take() {
             Some(named) => (named.reference, named.state),
@@ -328,7 +329,8 @@ impl LeaseRenewal {
             voters: parameters.voters,
             grace_ms: parameters.grace.as_millis() as u64,
             clock_limit_micros: clock_limit_micros.max(previous.value.clock_limit_micros),
-            cluster_size,
+            cluster_size: membership.get_stored_cluster_size(context.now, &state),
+            restarted_names: membership.collect_restarted_names(&state),
             departures: self
                 .departures
                 .record_change(context.now, &self.durable.state, &state),
@@ -351,7 +353,7 @@ impl LeaseRenewal {
     }
 
     /// Commits `state` with a released record.
-    pub(super) fn release_lease(self, state: ClusterState, cluster_size: usize) -> TaskHandle {
+    pub(super) fn release_lease(self, state: ClusterState, membership: &Membership) -> TaskHandle {
         let Self {
             host,
             mut durable,
@@ -360,6 +362,8 @@ impl LeaseRenewal {
             ..
         } = self;
         let runtime = host.runtime.clone();
+        let cluster_size = membership.get_stored_cluster_size(runtime.get_time(), &state);
+        let restarted_names = membership.collect_restarted_names(&state);
         runtime.spawn(Executor::Control, async move {
             if let Some(write) = write {
                 let Some(Some(confirmed)) = write.wait_for_result().await else {
@@ -377,6 +381,7 @@ impl LeaseRenewal {
                     &state,
                 ),
                 cluster_size,
+                restarted_names,
                 ..previous.value.clone()
             };
             let state = Arc::new(state);

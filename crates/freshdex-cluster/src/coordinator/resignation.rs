@@ -66,7 +66,6 @@ impl Coordinator {
         } else {
             self.state
         };
-        self.renewal
-            .release_lease(state, self.membership.get_cluster_size())
+        self.renewal.release_lease(state, &self.membership)
     }
 }
