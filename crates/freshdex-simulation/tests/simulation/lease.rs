@@ -162,6 +162,39 @@ fn searches_continue_through_a_store_stall_of_ten_seconds() {
 }
 
 #[test]
+fn stall_of_only_the_lease_key_causes_no_election() {
+    let config = create_config(12 * SECOND);
+    run_directed_with_config(
+        2 * SEED_COUNT,
+        create_replicated_topology(3),
+        &config,
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let read_term =
+                || decode_object(&cluster.store.list_objects()[LEASE_PATH])["term"].clone();
+            let expected_term = read_term();
+            let fault = [
+                StoreFault::Hold,
+                StoreFault::Fail,
+                StoreFault::Conflict,
+                StoreFault::Discard,
+            ][fixture.seed as usize % 4];
+            cluster.store.add_rule(10 * SECOND, move |request| {
+                (request.method == Method::Put && request.object_kind == ObjectKind::Lease)
+                    .then_some(fault)
+            });
+            fixture.check_searches_continue(12 * SECOND).await?;
+            let term = read_term();
+            ensure!(
+                term == expected_term,
+                "term {term} has followed term {expected_term}"
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn searches_and_writes_continue_while_every_put_takes_one_and_a_half_seconds() {
     for topology in [THREE_NODES, create_replicated_topology(1)] {
         run_directed(SEED_COUNT, topology, async |fixture| {

@@ -54,6 +54,15 @@ impl Observation {
         self.puts.median.max(self.puts.pending)
     }
 
+    /// Judges a coordinator whose renewal is stalled by its other PUTs, if any succeed. No other node writes that key, so
+    /// only the voters' probes can show that the fault is this node's. The remaining age keeps all nodes probing.
+    pub(crate) fn ignore_stalled_put(&mut self) {
+        if self.puts.median.is_some() {
+            let max_age = PROBE_THRESHOLD + Duration::from_millis(1);
+            self.puts.pending = self.puts.pending.map(|age| age.min(max_age));
+        }
+    }
+
     /// Returns the latency within which the store has answered every recent PUT.
     fn get_put_bound(&self) -> Option<Duration> {
         match self.puts.maximum {
