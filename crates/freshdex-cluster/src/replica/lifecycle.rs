@@ -368,10 +368,14 @@ impl Replica {
                     let stream_needed_after = owner.stream.retain_standbys(context.now, standbys);
                     // A successor that lacks a flushed batch would have to load the whole table again.
                     let is_draining = context.state.draining.contains(&context.node_id);
-                    let flush_limit = owner
-                        .stream
-                        .find_received_timestamp()
-                        .filter(|_| is_draining);
+                    let flush_limit = match is_draining {
+                        true => owner.stream.find_received_timestamp(),
+                        false => (owner.stream).find_coordinator_flush_limit(
+                            context,
+                            key,
+                            &engine.history,
+                        ),
+                    };
                     engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);
                     let has_backlog = engine.get_pressure() > 0.0;

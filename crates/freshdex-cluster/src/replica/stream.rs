@@ -33,11 +33,15 @@ const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 /// After a replica is lost, the owner keeps its stream for this long. Catching up is much faster than reopening.
 const RETURN_PERIOD: Duration = Duration::from_secs(30);
 
+/// Longer than a coordinator keeps its lease without a quorum. A slower standby holds no flush back.
+const MAX_COORDINATOR_FLUSH_DELAY: Duration = Duration::from_secs(2);
+
 /// The owner's side.
 #[derive(Default)]
 pub(super) struct StreamSender {
     subscribers: BTreeMap<NodeId, Subscriber>,
     return_deadline: Time,
+    flush_limit_end_time: Time,
     /// Of the epochs before the owner's.
     pub epoch_ends: EpochEnds,
 }
@@ -124,6 +128,28 @@ impl StreamSender {
         subscribers
             .map(|subscriber| subscriber.received_through)
             .max()
+    }
+
+    /// Returns up to where the coordinator may flush its own shard while no standby has received a batch.
+    ///
+    /// The coordinator settles batches even if no message leaves it. A successor that had to open that flush could not
+    /// give their gateways the results.
+    pub(super) fn find_coordinator_flush_limit(
+        &mut self,
+        context: &Context,
+        key: ShardKey,
+        history: &History,
+    ) -> Option<Timestamp> {
+        // The node learns of its successor before that has claimed the shard.
+        if context.state.coordinator == context.node_id {
+            self.flush_limit_end_time = context.now + MAX_COORDINATOR_FLUSH_DELAY;
+        }
+        let received_through =
+            (self.find_received_timestamp()).filter(|_| context.now < self.flush_limit_end_time)?;
+        let (unreceived, _) = history.read_stream(received_through)?.next()?;
+        let settled_through = context.get_publication(key.index_id).settled_through;
+        let min_limit = settled_through.saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
+        Some(unreceived.timestamp.to_previous().max(min_limit))
     }
 
     pub(super) fn expect_returning_replica(&mut self, now: Time) {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freshdex_simulation::cluster::{Cluster, NodeHandle};
+use freshdex_cluster::NodeConfig;
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::history::CallSummary;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::StoreFault;
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 4,
@@ -200,6 +201,25 @@ fn node_that_cannot_send_delays_requests_within_limits() {
             LOSS,
             FAULT_DURATION,
         );
+    });
+}
+
+/// The coordinator hears all reports, so it can flush a batch whose results have reached no other node.
+#[test]
+fn coordinator_that_cannot_send_loses_no_outcome_in_a_flush() {
+    let config = NodeConfig {
+        freeze_interval: Duration::from_millis(50),
+        ..create_node_config()
+    };
+    run_directed_with_config(8 * SEED_COUNT, TOPOLOGY, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machine = fixture.find_coordinator().process.machine;
+        let cut_links = async {
+            (cluster.network).add_fault(&[machine], &cluster.list_machines(), LOSS, FAULT_DURATION)
+        };
+        fixture
+            .check_delays(machine, COORDINATOR_SEARCH_DELAY_LIMIT, cut_links)
+            .await
     });
 }
 
