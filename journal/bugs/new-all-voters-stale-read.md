@@ -3,11 +3,22 @@
 **Found by** the developer of the LOSS-12 fix. All of them are paused with stopped clocks for longer than `--store-grace`, and another node takes over.
 On resuming they confirm each other until one learns of the successor, at the latest from the next renewal. Without the store, that lasts for the rest of the grace.
 
-**Why the assumption cannot go.** Take two runs in which the voters exchange the same messages, read the same clock values, and get no reply from
-the store or any other node. In the first, the store has been down for a second. In the second, they were paused for a minute and are now cut off.
-They must act alike in both. If they answer in the first, nobody may have acknowledged a write in the second. But there the other nodes cannot tell them from
-destroyed machines. So no protocol has all three of: searches in a store outage, recovery from the loss of the voters' machines, and freshness without a clock.
-More voters only change the set of nodes that must be paused.
+**No protocol can fix it.** Assume one that keeps these promises although clocks may stop:
+
+- *Outage:* with no other fault, a search is answered while the store answers nothing (`--store-grace`).
+- *Recovery:* after the loss of all nodes and their disks, new nodes on the same store eventually acknowledge writes.
+- *Freshness:* a search that starts after an acknowledgement sees that write.
+
+Let S be the nodes of a cluster in which a key has the value 1, and consider three runs that are equal up to a moment t.
+
+1. From t on, the store answers nothing. A search arrives. By *outage*, S answers it after finitely many steps, with 1.
+2. At t, S is destroyed, and new nodes N start. By *recovery*, N acknowledges a write of 2 after a finite time d.
+3. At t, S is paused for d with stopped clocks, and N starts. N and the store receive exactly what they do in run 2, so N acknowledges the write. Then S resumes, cut off from N and the store, and the search arrives.
+
+In runs 1 and 3, each node of S has the same state, clock readings and messages, so it answers 1 in run 3 too. That breaks *freshness*. The argument uses no property of the lease, so no fence, quorum or
+timeout avoids it. A minority's takeover shrinks S from all nodes to those that confirm a search. More voters only enlarge that set, and the failure of each one would then stop searches in a store outage.
+
+Writes have no promise like *outage*, which is why [their case](new-write-to-deleted-index-acknowledged.md) could be fixed.
 
 **Attempt.** Confirming every query by a GET, as a sole voter does, is one line: `LeaseRenewal::find_granted_round` returns `None`. It removed the stale read, and broke the
 promise of searches in a store outage: in `searches_continue_through_a_store_stall_of_ten_seconds` a search took 10.02 s. Three other directed tests failed too. On three real nodes, the

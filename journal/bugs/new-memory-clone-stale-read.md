@@ -15,9 +15,21 @@ The first two tests failed before. No real process was cloned: in the simulation
 **What remains.** A clone of the coordinator is stale until the store or a voter has a renewal of the original that the clone lacks. Renewals are 150 ms apart.
 If the original acknowledges a write and ends before its next renewal, nothing in the lease shows that it ran.
 
-**Why it stays.** The two have the same identity, so only a trace of the original's acknowledgement can stop the clone. Each publication would have to be recorded where
-each query looks, before any answer that depends on it. That is a PUT of the lease record (20-80 ms) after the WAL's PUT for every write. Recording it at the voters fails if they are cloned too, and
-a clone of a whole cluster that cannot reach the store cannot be told from the original in a store outage; see [the voters' case](new-all-voters-stale-read.md).
-The PUT per publication was not built. It would close the case of a single node.
+**No protocol can fix it for every clone.** Take a cluster of several nodes in which a key has the value 1, and snapshot the memory of all of them at a moment t. In one run, the store answers nothing from t on, and a search
+arrives. It must be answered, with 1, because searches continue in a store outage. In another run, the originals acknowledge a write of 2. The snapshots then resume, cut off from the originals and the store, and
+the search arrives. The clones have the same state, clock readings and messages as the nodes of the first run, so they answer 1. Whatever the originals have written to the store, the clones cannot read it.
+
+**Narrower cases.** A clone that reaches the store or an uncloned voter can be stopped, but only by a trace that the original has left there before each answer that shows a new write.
+
+**Attempt.** The coordinator's node acknowledged a write only after a renewal that started after the commit, and started that renewal at once. The simulation gave these latencies of writes, with PUTs of 20-80 ms:
+
+| p50; p99 in ms | Without | With a PUT per acknowledgement |
+|---|---|---|
+| 1 node, 5 writes/s | 73; 108 | 109; 194 |
+| 1 node, 500 writes/s | 89; 113 | 141; 220 |
+| 3 nodes, 500 writes/s, a third of them through the coordinator | 70; 87 | 75; 201 |
+
+It was not kept, because it closes no case. With several nodes, the voters confirm a clone's search without the store. On a single node the clone would miss no acknowledged write, but a query of the original
+can show a write before that renewal, and the clone then returns the older version. Delaying the publication itself until the renewal would close the case of a single node at least at this cost. That was not built.
 
 **Test.** `known_issue_memory_clone_of_the_coordinator_is_stale_until_the_next_renewal` checks the returned rows.

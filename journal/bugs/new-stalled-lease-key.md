@@ -1,10 +1,21 @@
-# A stall of only the lease's key stops all searches (open)
+# A stall of only the lease's key stops all searches
 
 **Found by** the nodes tester; release dd3df4c has it too. The store held every node's PUTs of `cluster/state` for 10 s, and searches waited 8.8 s. If it held all PUTs, none waited.
 
 **Cause.** The coordinator resigns when a voter's probes succeed while the lease is not renewed. The probes have another key, and the successor needs the stalled one.
 
-**No fix was tried.** A voter could probe `cluster/state` with a false `If-Match`. That changes a rule of the lease: S3 answers 409 to a renewal while another request on its key is in flight,
-and the same probes time the takeover by a minority. It was found too late to model and test that.
+The health model was a second cause: it counted the stalled renewal as a slow PUT of the coordinator, which then resigned as unhealthy after 2.6 s.
 
-**Test.** `known_issue_stall_of_only_the_lease_key_stops_searches`.
+**Fix.**
+1. A node's second probe under a version of the record is a PUT of `cluster/state` with a false `If-Match`. It counts once the store answers 412; a 409 is retried.
+   It is the only one on that key, because S3 can answer 409 to a concurrent renewal. The first probe would coincide with a voter's claim.
+2. While a renewal has been pending for a lease duration and the coordinator's other PUTs succeed, only those count toward its health. If only its own renewals fail, the voters' probes make it resign.
+
+A store that answers a false condition at once, and stalls only the PUTs that it would apply, still causes the resignation: no harmless request tells that from a fault of the coordinator.
+
+**Model.** With a stall of only the key as a further fault, the isolation model holds for 3 and 4 nodes and any 3 faults (2.0 and 3.9 million states), with the same outage times.
+With the old rule it has the outage, and an isolated node also evicts the majority when the stall ends.
+
+**Test.** `stall_of_only_the_lease_key_causes_no_election` holds, fails, refuses with 409 or discards the PUTs for 10 s. Without either part of the fix it fails in 16 of 16 seeds.
+
+**Cost.** None: the new probe replaces another one.

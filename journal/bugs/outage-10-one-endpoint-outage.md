@@ -6,7 +6,7 @@
 
 **Fix.** A probe counts only if the endpoint of the lease has accepted a PUT too.
 
-A store that refuses only the one key `cluster/state` [still causes a resignation](new-stalled-lease-key.md).
+The case of a store that refuses only the one key `cluster/state` [was fixed later](new-stalled-lease-key.md).
 
 **Test.** `coordinator_does_not_resign_while_only_the_endpoint_of_its_lease_fails` failed before the fix. By calculation it does so in 15 of 16 runs, depending on the node ids.
 
