@@ -1,4 +1,4 @@
-# A write gets 504 when a partitioned coordinator flushes its shard (open)
+# A write gets 504 when a partitioned coordinator flushes its shard
 
 **Found by** the ledger tester, in 5 of 6 attempts with `_flush`. The coordinator owned all shards of an index, was cut off from its peers, and flushed in the 0.5 s before it resigned.
 A write through another node got "shard 0 no longer remembers the outcome of the write". It was not applied, and nothing was lost. `dd3df4c` does the same.
@@ -6,9 +6,16 @@ A write through another node got "shard 0 no longer remembers the outcome of the
 **Cause**, from reading. The isolated coordinator stops waiting for the silent standby after 250 ms and advances `settled_through`, so its own owner commits the manifest. The successor opens that manifest,
 and knows no outcome before its flushed timestamp, which is after the write was sent.
 
-**Fixes that were considered, and not built.**
-- `settled_through` could wait for the voters, or for a second after a standby falls behind. An idle index is published again only after a report, and `settled_through` only with a new read timestamp, so such a wait could block a flush indefinitely. It needs a change to the publication too.
-- The owner could hold each flush for its standbys, as in a drain. A slow standby would then delay all flushes, and an index without standbys would still fail.
-- The successor could read the outcomes from the segments before the replay point, as long as those have not been collected.
+`node_that_cannot_send_delays_requests_within_limits` later showed the same with a periodic flush, when another fix shifted the simulation's random numbers.
 
-**Tests.** `known_issue_flush_of_an_isolated_coordinator_fails_a_write` shows it in 12 of 12 seeds. `write_succeeds_while_its_owner_and_coordinator_is_cut_off` is the same partition without the flush.
+**Fix.** On the coordinator, a flush waits until a standby has received its batches, as it already did in a drain. The wait ends under memory pressure, and once the batches are 3 s old, so a slow standby delays a flush by no more.
+An index without standbys can still get the 504; the availability bounds need one.
+
+**A failed attempt.** Waiting only while the node's state names it as the coordinator left the failure, because a node that still receives learns of its successor before that has claimed the shard. The rule now lasts 3 s longer.
+
+**Not built.** `settled_through` could wait for the voters. An idle index is published again only after a report, so such a wait could block a flush indefinitely.
+
+**Tests.** Without the wait, `flush_of_an_isolated_coordinator_fails_no_write` fails in 12 of 12 seeds, and `coordinator_that_cannot_send_loses_no_outcome_in_a_flush` in 3 of 64.
+`coordinator_flushes_an_idle_shard_whose_standby_receives_nothing` checks the limit of the wait.
+
+**Cost.** A flush on the coordinator can wait for the standby's next acknowledgement (40 ms), or for 3 s if all standbys of the shard lag. It was not measured under load.

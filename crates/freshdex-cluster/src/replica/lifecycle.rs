@@ -370,11 +370,9 @@ impl Replica {
                     let is_draining = context.state.draining.contains(&context.node_id);
                     let flush_limit = match is_draining {
                         true => owner.stream.find_received_timestamp(),
-                        false => (owner.stream).find_coordinator_flush_limit(
-                            context,
-                            key,
-                            &engine.history,
-                        ),
+                        false => {
+                            (owner.stream).find_coordinator_flush_limit(context, &engine.history)
+                        }
                     };
                     engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);

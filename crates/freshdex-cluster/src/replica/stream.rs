@@ -33,8 +33,8 @@ const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 /// After a replica is lost, the owner keeps its stream for this long. Catching up is much faster than reopening.
 const RETURN_PERIOD: Duration = Duration::from_secs(30);
 
-/// Longer than a coordinator keeps its lease without a quorum. A slower standby holds no flush back.
-const MAX_COORDINATOR_FLUSH_DELAY: Duration = Duration::from_secs(2);
+/// Covers the failover of a coordinator and the jump of the timestamps in it. A slower standby holds no flush back.
+const MAX_COORDINATOR_FLUSH_DELAY: Duration = Duration::from_secs(3);
 
 /// The owner's side.
 #[derive(Default)]
@@ -136,8 +136,7 @@ impl StreamSender {
     /// give their gateways the results.
     pub(super) fn find_coordinator_flush_limit(
         &mut self,
-        context: &Context,
-        key: ShardKey,
+        context: &mut Context,
         history: &History,
     ) -> Option<Timestamp> {
         // The node learns of its successor before that has claimed the shard.
@@ -147,8 +146,8 @@ impl StreamSender {
         let received_through =
             (self.find_received_timestamp()).filter(|_| context.now < self.flush_limit_end_time)?;
         let (unreceived, _) = history.read_stream(received_through)?.next()?;
-        let settled_through = context.get_publication(key.index_id).settled_through;
-        let min_limit = settled_through.saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
+        let min_limit =
+            (context.read_clock_timestamp()).saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
         Some(unreceived.timestamp.to_previous().max(min_limit))
     }
 

@@ -81,9 +81,40 @@ fn write_succeeds_while_its_owner_and_coordinator_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "a write through the majority failed")]
-fn known_issue_flush_of_an_isolated_coordinator_fails_a_write() {
+fn flush_of_an_isolated_coordinator_fails_no_write() {
     check_write_beside_isolated_coordinator(true);
+}
+
+#[test]
+fn coordinator_flushes_an_idle_shard_whose_standby_receives_nothing() {
+    let topology = Topology {
+        node_count: 4,
+        shard_count: 4,
+        standby_count: 1,
+    };
+    run_directed(8, topology, async |fixture| {
+        let (cluster, coordinator) = (&fixture.workload.cluster, fixture.find_coordinator());
+        let machine = coordinator.process.machine;
+        let mut shards = cluster.wait_until_green().await?.shards.into_iter();
+        ensure!(
+            shards.any(|shard| shard.owner == Some(machine.to_string())),
+            "incomplete schedule: the coordinator owns no shard"
+        );
+        fixture.block_messages(
+            &[machine],
+            &cluster.list_machines(),
+            "Replication",
+            10 * SECOND,
+        );
+        let index = fixture.workload.index.clone();
+        let flush = coordinator.call_node(|node| async move { node.flush_index(&index).await });
+        let flush = timeout(6 * SECOND, flush)
+            .await
+            .context("the flush waits for the standby")?;
+        flush.context("the node has stopped")??;
+        sleep(10 * SECOND).await;
+        Ok(())
+    });
 }
 
 fn check_write_beside_isolated_coordinator(is_flush_requested: bool) {
