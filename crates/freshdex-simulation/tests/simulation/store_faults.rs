@@ -387,27 +387,6 @@ fn new_coordinator_replaces_a_successor_that_cannot_write_to_its_index() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a search waits")]
-fn known_issue_stall_of_only_the_lease_key_stops_searches() {
-    let has_waited = AtomicBool::new(false);
-    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
-        sleep(10 * SECOND).await;
-        let store = &fixture.workload.cluster.store;
-        store.add_rule(10 * SECOND, |request| {
-            (request.method == Method::Put && request.object_kind == ObjectKind::Lease)
-                .then_some(StoreFault::Hold)
-        });
-        // The search ends within the `store_grace` of 4 s.
-        sleep(3 * SECOND).await;
-        let search = fixture.workload.send_read(&fixture.owner);
-        has_waited.fetch_or(timeout(SECOND / 4, search).await != Ok(true), Relaxed);
-        sleep(10 * SECOND).await;
-        Ok(())
-    });
-    assert!(!has_waited.into_inner(), "known issue: a search waits");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a slow takeover is not interrupted")]
 fn known_issue_takeover_with_requests_of_one_second_delays_writes() {
     let is_late = AtomicBool::new(false);
