@@ -12,6 +12,7 @@ and knows no outcome before its flushed timestamp, which is after the write was 
 An index without standbys can still get the 504; the availability bounds need one.
 
 **A failed attempt.** Waiting only while the node's state names it as the coordinator left the failure, because a node that still receives learns of its successor before that has claimed the shard. The rule now lasts 3 s longer.
+Measuring the age of a batch by its timestamp failed too, because an election can advance the timestamps by any amount.
 
 **Not built.** `settled_through` could wait for the voters. An idle index is published again only after a report, so such a wait could block a flush indefinitely.
 

@@ -125,6 +125,18 @@ impl History {
         }
     }
 
+    /// Returns the timestamp of the first batch above `after` that was appended at `min_record_time` or later.
+    pub(crate) fn find_first_timestamp(
+        &self,
+        after: Timestamp,
+        min_record_time: Time,
+    ) -> Option<Timestamp> {
+        let index = (self.outcomes).partition_point(|batch| {
+            batch.timestamp <= after || batch.record_time < min_record_time
+        });
+        Some(self.outcomes.get(index)?.timestamp)
+    }
+
     fn count_batches_through(&self, timestamp: Timestamp) -> usize {
         // This is the usual case, and each step of the search is a cache miss.
         if timestamp >= self.last_timestamp {

@@ -33,7 +33,7 @@ const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 /// After a replica is lost, the owner keeps its stream for this long. Catching up is much faster than reopening.
 const RETURN_PERIOD: Duration = Duration::from_secs(30);
 
-/// Covers the failover of a coordinator and the jump of the timestamps in it. A slower standby holds no flush back.
+/// Covers the failover of a coordinator. A slower standby holds no flush back.
 const MAX_COORDINATOR_FLUSH_DELAY: Duration = Duration::from_secs(3);
 
 /// The owner's side.
@@ -136,7 +136,7 @@ impl StreamSender {
     /// give their gateways the results.
     pub(super) fn find_coordinator_flush_limit(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         history: &History,
     ) -> Option<Timestamp> {
         // The node learns of its successor before that has claimed the shard.
@@ -145,10 +145,9 @@ impl StreamSender {
         }
         let received_through =
             (self.find_received_timestamp()).filter(|_| context.now < self.flush_limit_end_time)?;
-        let (unreceived, _) = history.read_stream(received_through)?.next()?;
-        let min_limit =
-            (context.read_clock_timestamp()).saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
-        Some(unreceived.timestamp.to_previous().max(min_limit))
+        let min_record_time = context.now.saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
+        let unreceived = history.find_first_timestamp(received_through, min_record_time)?;
+        Some(unreceived.to_previous())
     }
 
     pub(super) fn expect_returning_replica(&mut self, now: Time) {
