@@ -9,9 +9,11 @@ The health model was a second cause: it counted the stalled renewal as a slow PU
 **Fix.**
 1. A node's second probe under a version of the record is a PUT of `cluster/state` with a false `If-Match`. It counts once the store answers 412; a 409 is retried.
    It is the only one on that key, because S3 can answer 409 to a concurrent renewal. The first probe would coincide with a voter's claim.
-2. While a renewal has been pending for a lease duration and the coordinator's other PUTs succeed, only those count toward its health. If only its own renewals fail, the voters' probes make it resign.
+2. While a renewal has been pending for a lease duration, only the median of the coordinator's PUTs can make it a slow node. If only its own renewals fail, the voters' probes make it resign.
 
 A store that answers a false condition at once, and stalls only the PUTs that it would apply, still causes the resignation: no harmless request tells that from a fault of the coordinator.
+
+**A mistake.** The first version lowered the age that the coordinator reported for its pending PUT, which also made it too optimistic a reference for the other nodes.
 
 **Model.** With a stall of only the key as a further fault, the isolation model holds for 3 and 4 nodes and any 3 faults (2.0 and 3.9 million states), with the same outage times.
 With the old rule it has the outage, and an isolated node also evicts the majority when the stall ends.

@@ -246,14 +246,8 @@ impl Coordinator {
             .add_request(context, &self.renewal, from, request);
     }
 
-    pub(crate) fn receive_report(&mut self, context: &mut Context, mut report: Report) {
+    pub(crate) fn receive_report(&mut self, context: &mut Context, report: Report) {
         let from = report.member.id;
-        if let Some(observation) = &mut report.observation
-            && from == context.node_id
-            && self.renewal.is_put_stalled(context)
-        {
-            observation.ignore_stalled_put();
-        }
         context.observe_clock(report.clock_micros);
         let is_accepted = self
             .membership

@@ -54,15 +54,6 @@ impl Observation {
         self.puts.median.max(self.puts.pending)
     }
 
-    /// Judges a coordinator whose renewal is stalled by its other PUTs, if any succeed. No other node writes that key, so
-    /// only the voters' probes can show that the fault is this node's. The remaining age keeps all nodes probing.
-    pub(crate) fn ignore_stalled_put(&mut self) {
-        if self.puts.median.is_some() {
-            let max_age = PROBE_THRESHOLD + Duration::from_millis(1);
-            self.puts.pending = self.puts.pending.map(|age| age.min(max_age));
-        }
-    }
-
     /// Returns the latency within which the store has answered every recent PUT.
     fn get_put_bound(&self) -> Option<Duration> {
         match self.puts.maximum {
@@ -134,6 +125,9 @@ pub(crate) struct HealthInput<'a> {
     pub lagging_standbys: BTreeSet<NodeId>,
     /// Per node, the highest admission pressure of a standby whose owner has none.
     pub standby_pressures: BTreeMap<NodeId, f32>,
+    /// The coordinator, while its renewal is stalled. No other node writes that key, so only the voters' probes can show
+    /// that the fault is its own.
+    pub stalled_lease_holder: Option<NodeId>,
 }
 
 /// Returns the lower median.
@@ -261,8 +255,12 @@ impl HealthInput<'_> {
         // A single PUT is compared with the others' slowest. A median needs only their current latency, which is low
         // sooner after the store was slow for all.
         let mut slow_writers = Vec::new();
+        let mut comparable_latencies = put_latencies.clone();
+        if let Some(node_id) = self.stalled_lease_holder {
+            comparable_latencies.remove(&node_id);
+        }
         for (values, references) in [
-            (&put_latencies, &put_bounds),
+            (&comparable_latencies, &put_bounds),
             (&put_medians, &put_latencies),
         ] {
             let outliers = list_slow_nodes(values, references, PUT_MARGIN_SECONDS).into_iter();
