@@ -2,17 +2,39 @@
 //!
 //! In OpenSearch the two spellings are independent entries, and scripts move values between them. So a dotted key starts
 //! with the stored nested value, and is an entry of its own while the script runs. Its change is applied to the nested
-//! form at the end, and never removes a value that the script has assigned there.
+//! form at the end, at the one path that it names. The run fails if that would drop a later change of the nested form,
+//! or remove a value that the script has read there since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use freshdex_core::operation::ScriptError;
+
+use crate::accesses::CollectionId;
 use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
 use crate::interpreter::Run;
+use crate::sharing::SourceTree;
 use crate::spellings::Object;
 use crate::value::{ScriptResult, Value, create_argument_error};
 
 /// The index of a map in the heap, or `None` for [`Value::Source`], and a key.
-type EntryId<'a> = (Option<usize>, &'a str);
+pub(crate) type EntryId<'a> = (Option<usize>, &'a str);
+
+#[derive(Clone, Copy)]
+struct KeyChange<'a> {
+    /// The path of the mapped object that has the key.
+    path: &'a str,
+    /// The time of the last change that cannot depend on an earlier one.
+    time: usize,
+    is_removal: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Assignment<'a> {
+    value: Value<'a>,
+    time: usize,
+    /// Whether `value` can depend on the stored value, which hides the script's assignments to the nested form.
+    was_read: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct DottedKeys<'a> {
@@ -23,16 +45,47 @@ pub(crate) struct DottedKeys<'a> {
     /// The entries that `putAll` has copied from a stored object, with the path of that.
     copied_keys: BTreeMap<EntryId<'a>, &'a str>,
     /// The dotted keys that the script has set or removed.
-    changed_keys: BTreeSet<EntryId<'a>>,
+    changed_keys: BTreeMap<EntryId<'a>, KeyChange<'a>>,
+    /// The dotted keys that the script has read.
+    read_keys: BTreeMap<EntryId<'a>, ()>,
     /// Each key that was read below an array, with the list that it gave and that list's initial elements.
     collected_lists: Vec<(&'a str, Value<'a>, Vec<Value<'a>>)>,
 }
 
-fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {
+pub(crate) fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {
     match map {
         Value::Map(index) => (Some(index), key),
         _ => (None, key),
     }
+}
+
+/// Returns the keys of `map` in `states`, with their states.
+fn list_entries<'a, T: Copy>(
+    states: &BTreeMap<EntryId<'a>, T>,
+    map: Value<'a>,
+) -> Vec<(&'a str, T)> {
+    let first_id = create_entry_id(map, "");
+    (states.range(first_id..))
+        .map_while(|(&(index, key), &state)| (index == first_id.0).then_some((key, state)))
+        .collect()
+}
+
+/// Returns the number of states that it has copied.
+fn copy_entries<T: Copy>(
+    states: &mut BTreeMap<EntryId<'_>, T>,
+    index: usize,
+    copy_index: usize,
+) -> usize {
+    let entries = list_entries(states, Value::Map(index));
+    states.extend((entries.iter()).map(|&(key, state)| ((Some(copy_index), key), state)));
+    entries.len()
+}
+
+#[cold]
+pub(crate) fn create_conflict_error(key: &str) -> ScriptError {
+    create_argument_error(format!(
+        "dotted key [{key:.100}] conflicts with a value in its nested form"
+    ))
 }
 
 impl<'a> Run<'_, 'a> {
@@ -87,6 +140,45 @@ impl<'a> Run<'_, 'a> {
         (self.dotted_keys.copied_keys).insert(create_entry_id(map, key), path);
     }
 
+    /// Gives the map at `copy_index` the recorded state of the map at `index`.
+    pub fn copy_map_state(&mut self, index: usize, copy_index: usize) -> ScriptResult<()> {
+        let keys = &mut self.dotted_keys;
+        let path = keys.object_paths.get(&index).copied();
+        keys.object_paths
+            .extend(path.map(|path| (copy_index, path)));
+        let entry_count = copy_entries(&mut keys.original_values, index, copy_index)
+            + copy_entries(&mut keys.copied_keys, index, copy_index)
+            + copy_entries(&mut keys.changed_keys, index, copy_index)
+            + copy_entries(&mut keys.read_keys, index, copy_index)
+            + copy_entries(&mut self.accesses.entries, index, copy_index);
+        self.heap.count_work(4 * entry_count * ELEMENT_WORK_BYTES)
+    }
+
+    /// Lets `destination`, which receives the objects of `map` or replaces it, inherit its removals of dotted keys.
+    pub fn copy_removals(&mut self, map: Value<'a>, destination: Value<'a>) -> ScriptResult<()> {
+        let is_map = |value| matches!(value, Value::Map(_) | Value::Source);
+        if !is_map(map) || !is_map(destination) {
+            return Ok(());
+        }
+        for (key, change) in list_entries(&self.dotted_keys.changed_keys, map) {
+            self.heap.count_work(4 * ELEMENT_WORK_BYTES + key.len())?;
+            if change.is_removal && self.find_literal_key(destination, key)?.is_none() {
+                (self.dotted_keys.changed_keys)
+                    .entry(create_entry_id(destination, key))
+                    .or_insert(change);
+            }
+        }
+        Ok(())
+    }
+
+    /// Is called before the script reads `key` of `map`.
+    pub fn track_read(&mut self, map: Value<'a>, key: &'a str) {
+        self.accesses.record_read(map, key, true);
+        if (self.find_object_path(map)).is_some_and(|path| self.is_dotted_key(path, key)) {
+            (self.dotted_keys.read_keys).insert(create_entry_id(map, key), ());
+        }
+    }
+
     fn find_object_path(&self, map: Value<'a>) -> Option<&'a str> {
         match map {
             Value::Map(index) => self.dotted_keys.object_paths.get(&index).copied(),
@@ -95,9 +187,8 @@ impl<'a> Run<'_, 'a> {
     }
 
     /// Splits `key` at its first dot, if a document's key is stored as nested objects there.
-    fn split_key(&self, map: Value<'a>, key: &'a str) -> ScriptResult<Option<(&'a str, &'a str)>> {
-        let Some(((parent, remainder), path)) = key.split_once('.').zip(self.find_object_path(map))
-        else {
+    fn split_key(&self, path: &str, key: &'a str) -> ScriptResult<Option<(&'a str, &'a str)>> {
+        let Some((parent, remainder)) = key.split_once('.') else {
             return Ok(None);
         };
         let has_field = self.has_input(path, parent, |suffix| !suffix.is_empty())?;
@@ -152,7 +243,7 @@ impl<'a> Run<'_, 'a> {
         let is_changed = self
             .dotted_keys
             .changed_keys
-            .contains(&create_entry_id(map, key));
+            .contains_key(&create_entry_id(map, key));
         let Some(path) = self.find_object_path(map).filter(|_| !is_changed) else {
             return Ok(None);
         };
@@ -179,8 +270,12 @@ impl<'a> Run<'_, 'a> {
             Some(&original) => original,
             None => self.find_literal_key(map, name)?,
         };
+        self.accesses.record_read(map, name, false);
         match parent {
-            Some(parent @ Value::Map(_)) => self.find_entry(parent, Value::String(remainder)),
+            Some(parent @ Value::Map(_)) => {
+                self.accesses.record_read(parent, remainder, false);
+                self.find_entry(parent, Value::String(remainder))
+            }
             Some(list @ Value::List(_)) => {
                 let mut values = Vec::new();
                 let mut has_key = false;
@@ -234,15 +329,23 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<()> {
         let entry_id = create_entry_id(map, key);
         self.dotted_keys.copied_keys.remove(&entry_id);
+        if self.accesses.is_recording() {
+            self.record_write(map, key, value)?;
+        }
         let Some(path) = self.find_object_path(map) else {
             return Ok(());
         };
-        let is_dotted = self.split_key(map, key)?.is_some();
+        let is_dotted = self.split_key(path, key)?.is_some();
         if is_dotted || !path.is_empty() || self.schema.objects.contains_key(key) {
             let original = self.find_literal_key(map, key)?;
             // A row that precedes the mapping of the object has the key itself.
             if is_dotted && original.is_none() {
-                self.dotted_keys.changed_keys.insert(entry_id);
+                let change = KeyChange {
+                    path,
+                    time: self.accesses.advance_clock(),
+                    is_removal: value.is_none(),
+                };
+                (self.dotted_keys.changed_keys.entry(entry_id)).or_insert(change);
             }
             let is_same_map = matches!(value, Some(Value::Map(_))) && value == original;
             if value.is_some() && !is_same_map {
@@ -251,6 +354,26 @@ impl<'a> Run<'_, 'a> {
                     .entry(entry_id)
                     .or_insert(original);
             }
+        }
+        Ok(())
+    }
+
+    fn record_write(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        value: Option<Value<'a>>,
+    ) -> ScriptResult<()> {
+        let entry_id = create_entry_id(map, key);
+        let time = self.accesses.advance_clock();
+        if let Some(change) = self.dotted_keys.changed_keys.get_mut(&entry_id) {
+            change.is_removal = value.is_none();
+            if !self.dotted_keys.read_keys.contains_key(&entry_id) {
+                change.time = time;
+            }
+        }
+        if !matches!(value, Some(Value::Map(_))) || value != self.find_literal_key(map, key)? {
+            self.accesses.record_write(entry_id, time);
         }
         Ok(())
     }
@@ -264,28 +387,13 @@ impl<'a> Run<'_, 'a> {
                 )));
             }
         }
-        while let Some((index, key)) = self.dotted_keys.changed_keys.pop_first() {
-            let map = index.map_or(Value::Source, Value::Map);
-            let value = self.find_literal_key(map, key)?;
-            // The row does not have this key, so the effect can remain a patch.
-            let has_removed_key = self.has_removed_key;
-            self.store_literal_key(map, key, None)?;
-            self.has_removed_key = has_removed_key;
-            if self.is_prediction && map == Value::Source {
-                // A prediction ignores the removal of a member, and both spellings together are an invalid document.
-                self.members
-                    .entry(key)
-                    .and_modify(|member| member.value = None);
-            }
-            let Some(value) = value else {
-                let path = self.find_object_path(map).unwrap_or_default();
-                self.remove_stored_values(Object { map, path }, key)?;
-                continue;
-            };
-            if !self.store_nested_key(map, key, value, false)? && !self.is_prediction {
-                return Err(create_argument_error(format!(
-                    "dotted key [{key:.100}] conflicts with a value in its nested form"
-                )));
+        if self.dotted_keys.changed_keys.is_empty() && !self.heap.has_stored_dotted_key {
+            return Ok(());
+        }
+        let tree = self.unshare_source()?;
+        for &map in &tree.maps {
+            for (key, change) in list_entries(&self.dotted_keys.changed_keys, map) {
+                self.apply_change(&tree, map, key, change)?;
             }
         }
         match self.heap.has_stored_dotted_key {
@@ -294,39 +402,100 @@ impl<'a> Run<'_, 'a> {
         }
     }
 
-    /// `is_assigned` tells whether the script has assigned `map` or a parent of it. Returns false for a conflict.
-    fn store_nested_key(
+    fn apply_change(
         &mut self,
+        tree: &SourceTree<'a>,
         map: Value<'a>,
         key: &'a str,
-        value: Value<'a>,
+        change: KeyChange<'a>,
+    ) -> ScriptResult<()> {
+        let value = self.find_literal_key(map, key)?;
+        // The row does not have this key, so the effect can remain a patch.
+        let has_removed_key = self.has_removed_key;
+        self.store_literal_key(map, key, None)?;
+        self.has_removed_key = has_removed_key;
+        if self.is_prediction && map == Value::Source {
+            // A prediction ignores the removal of a member, and both spellings together are an invalid document.
+            self.members
+                .entry(key)
+                .and_modify(|member| member.value = None);
+        }
+        let object = Object {
+            map,
+            path: change.path,
+        };
+        let Some(value) = value else {
+            // Otherwise `clear` has dropped the assigned key.
+            if change.is_removal {
+                let removal_time = (!self.is_prediction).then_some(change.time);
+                self.remove_stored_values(object, key, removal_time)?;
+            }
+            return Ok(());
+        };
+        let assignment = Assignment {
+            value,
+            time: change.time,
+            was_read: (self.dotted_keys.read_keys).contains_key(&create_entry_id(map, key)),
+        };
+        // A prediction fails too, because it would lack the fields of the value.
+        match self.store_nested_key(tree, object, key, assignment, false)? {
+            true => Ok(()),
+            false => Err(create_conflict_error(key)),
+        }
+    }
+
+    /// Returns false for a conflict. `is_assigned` tells whether the script has assigned `object` or a parent of it in
+    /// a way that `assignment` does not supersede.
+    fn store_nested_key(
+        &mut self,
+        tree: &SourceTree<'a>,
+        Object { map, path }: Object<'a>,
+        key: &'a str,
+        assignment: Assignment<'a>,
         is_assigned: bool,
     ) -> ScriptResult<bool> {
-        let parts = self.split_key(map, key)?;
+        let Assignment { value, time, .. } = assignment;
+        let parts = self.split_key(path, key)?;
         let name = parts.map_or(key, |(name, _)| name);
+        let entry_id = create_entry_id(map, name);
+        let access = self.accesses.get_access(map, name);
         let is_assigned = is_assigned
-            || self
-                .dotted_keys
-                .original_values
-                .contains_key(&create_entry_id(map, name));
-        let new_value = match (parts, self.find_literal_key(map, name)?) {
-            (Some((_, remainder)), Some(child @ Value::Map(_))) => {
-                return self.store_nested_key(child, remainder, value, is_assigned);
+            || access.write_time > time
+            || assignment.was_read && self.dotted_keys.original_values.contains_key(&entry_id);
+        let existing = self.find_literal_key(map, name)?;
+        if let Some((_, remainder)) = parts {
+            let child = match existing {
+                Some(child @ Value::Map(_)) => child,
+                None | Some(Value::Null) => {
+                    let child = self.heap.create_map(Entries::default(), Origin::Script);
+                    self.store_literal_key(map, name, Some(child))?;
+                    child
+                }
+                Some(_) => return Ok(false),
+            };
+            self.accesses.record_read(map, name, false);
+            let separator = if path.is_empty() { "" } else { "." };
+            let child = Object {
+                map: child,
+                path: (self.heap.create_string(&[path, separator, name])?).expect_string()?,
+            };
+            return self.store_nested_key(tree, child, remainder, assignment, is_assigned);
+        }
+        if let Some(existing) = existing {
+            let is_same = tree.get_original(existing) == tree.get_original(value);
+            let is_scalar = CollectionId::from_value(value).is_none();
+            if is_assigned {
+                // Two increments of the stored value have equal results.
+                return Ok(is_same && !(is_scalar && access.literal_read_time > time));
             }
-            (Some((_, remainder)), None | Some(Value::Null)) => {
-                let entries = Entries::from_iter([(remainder, value)]);
-                self.heap.create_map(entries, Origin::Script)
+            if !is_same && self.is_modified_after(map, name, time)? {
+                return Ok(false);
             }
-            (Some(_), _) => return Ok(false),
-            (None, Some(existing)) if is_assigned => return Ok(value == existing),
-            (None, original) => {
-                let entry_id = create_entry_id(map, name);
-                self.dotted_keys.copied_keys.remove(&entry_id);
-                self.dotted_keys.original_values.insert(entry_id, original);
-                value
-            }
-        };
-        self.store_literal_key(map, name, Some(new_value))?;
+        }
+        self.dotted_keys.copied_keys.remove(&entry_id);
+        self.dotted_keys.original_values.insert(entry_id, existing);
+        self.accesses.record_write(entry_id, time);
+        self.store_literal_key(map, name, Some(value))?;
         Ok(true)
     }
 }

@@ -29,6 +29,14 @@ impl Effect<'_> {
         matches!(self.removal, Removal::Merged(_))
     }
 
+    /// Returns whether the run has changed or removed the top-level member `name`.
+    pub fn has_changed_member(&self, name: &str) -> bool {
+        match &self.removal {
+            Removal::Merged(names) | Removal::Members(names) => names.contains(name),
+            Removal::All => true,
+        }
+    }
+
     /// Returns the whole new source.
     pub fn create_source(&self, old_source_json: &str) -> Result<Vec<u8>> {
         let mut output = self.members_json.clone();

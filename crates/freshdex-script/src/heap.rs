@@ -103,7 +103,7 @@ impl<'a> Heap<'a> {
     }
 
     /// Counts the visit of an element at `depth`.
-    fn count_element(&self, depth: u32) -> ScriptResult<()> {
+    pub fn count_element(&self, depth: u32) -> ScriptResult<()> {
         if depth > MAX_NESTING_DEPTH {
             return Err(create_argument_error(format!(
                 "a value contains itself, or exceeds the limit of {MAX_NESTING_DEPTH} levels of nesting"

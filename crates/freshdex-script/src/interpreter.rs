@@ -9,6 +9,7 @@ use freshdex_core::operation::{ScriptError, SemanticsVersion, SourceValue};
 use freshdex_core::value::is_object;
 use freshdex_core::{Error, Schema};
 
+use crate::accesses::Accesses;
 use crate::arithmetic::{apply_numeric_operator, is_number, negate_number};
 use crate::code::{BinaryOperator, Instruction, ScriptCall, Type};
 use crate::dotted_keys::DottedKeys;
@@ -183,6 +184,7 @@ impl<'a> Interpreter<'a> {
             schema: self.schema,
             source: Value::Source,
             dotted_keys: DottedKeys::default(),
+            accesses: Accesses::default(),
             cached_params: &mut self.params,
             params: params.value,
             now_millis: self.call.now_millis,
@@ -225,6 +227,7 @@ pub(crate) struct Run<'run, 'a> {
     /// `ctx._source`
     pub source: Value<'a>,
     pub dotted_keys: DottedKeys<'a>,
+    pub accesses: Accesses<'a>,
     pub cached_params: &'run mut Option<ParsedParams<'a>>,
     pub params: Value<'a>,
     pub now_millis: i64,

@@ -8,6 +8,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod accesses;
 mod arithmetic;
 mod code;
 mod compiler;
@@ -18,6 +19,7 @@ mod interpreter;
 mod methods;
 mod parser;
 mod prediction;
+mod sharing;
 mod spellings;
 mod static_types;
 mod syntax;

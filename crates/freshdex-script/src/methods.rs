@@ -2,6 +2,7 @@
 
 use freshdex_core::operation::{ScriptError, ScriptErrorKind};
 
+use crate::accesses::CollectionId;
 use crate::arithmetic::call_math_function;
 use crate::code::{Method, Type};
 use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
@@ -39,6 +40,7 @@ impl<'a> Run<'_, 'a> {
 
     fn modify_list(&mut self, index: usize) -> &mut Vec<Value<'a>> {
         self.record_change(self.heap.lists[index].origin);
+        self.accesses.record_change(CollectionId::List(index));
         &mut self.heap.lists[index].content
     }
 
@@ -52,6 +54,7 @@ impl<'a> Run<'_, 'a> {
         }
         let origin = self.heap.maps[index].origin;
         self.record_change(origin);
+        self.accesses.record_change(CollectionId::Map(index));
         self.has_removed_key |= removes_key && matches!(origin, Origin::Member(_));
         Ok(&mut self.heap.maps[index].content)
     }
@@ -108,6 +111,14 @@ impl<'a> Run<'_, 'a> {
                 )));
             }
         })
+    }
+
+    /// Like [`Self::find_entry`], for a read on which the result of the script can depend.
+    fn read_entry(&mut self, map: Value<'a>, key: Value<'a>) -> ScriptResult<Option<Value<'a>>> {
+        if let (Value::Map(_) | Value::Source, Value::String(key)) = (map, key) {
+            self.track_read(map, key);
+        }
+        self.find_entry(map, key)
     }
 
     pub fn find_entry(
@@ -190,6 +201,7 @@ impl<'a> Run<'_, 'a> {
             return Ok(());
         }
         let old_source = std::mem::replace(&mut self.source, value);
+        self.copy_removals(old_source, value)?;
         if self.is_prediction && matches!(old_source, Value::Map(_)) {
             // Each assigned map may be the result of its branch.
             self.call_method(Value::Source, Method::PutAll, [old_source, Value::Null])?;
@@ -226,7 +238,7 @@ impl<'a> Run<'_, 'a> {
             Value::List(list) if key.get_type() != Type::String => {
                 Ok(self.heap.lists[list].content[self.resolve_index(list, key, true)?])
             }
-            _ => Ok(self.find_entry(container, key)?.unwrap_or(Value::Null)),
+            _ => Ok(self.read_entry(container, key)?.unwrap_or(Value::Null)),
         }
     }
 
@@ -294,14 +306,18 @@ impl<'a> Run<'_, 'a> {
         let mut result = Value::Null;
         match (method, map) {
             (Method::ContainsKey, _) => {
-                result = Value::Boolean(self.find_entry(map, key)?.is_some())
+                result = Value::Boolean(self.read_entry(map, key)?.is_some())
             }
             (Method::Get | Method::GetOrDefault, _) => {
-                result = self.find_entry(map, key)?.unwrap_or(value)
+                result = self.read_entry(map, key)?.unwrap_or(value)
             }
-            (Method::Put | Method::PutIfAbsent, _) => {
+            (Method::Put, _) => {
+                result = self.find_entry(map, key)?.unwrap_or(Value::Null);
+                self.set_element(map, key, value)?;
+            }
+            (Method::PutIfAbsent, _) => {
                 result = self.get_element(map, key)?;
-                if method == Method::Put || result == Value::Null {
+                if result == Value::Null {
                     self.set_element(map, key, value)?;
                 }
             }
@@ -317,9 +333,10 @@ impl<'a> Run<'_, 'a> {
                         self.track_copy(map, key, path);
                     }
                 }
+                self.copy_removals(Value::Map(other), map)?;
             }
             (Method::Remove, Value::Map(_) | Value::Source) => {
-                if let Some(old_value) = self.find_entry(map, key)? {
+                if let Some(old_value) = self.read_entry(map, key)? {
                     self.change_entry(map, key.expect_string()?, None)?;
                     result = old_value;
                 }

@@ -3,6 +3,7 @@
 //! A row that precedes the mapping of an object can have a field under several keys, such as `"size.width"` and
 //! `"size": {"width": ...}`. Invariant: only a stored value at a path that the script has assigned or removed is dropped.
 
+use crate::dotted_keys::create_conflict_error;
 use crate::heap::ELEMENT_WORK_BYTES;
 use crate::interpreter::{MemberState, Run};
 use crate::value::{ScriptResult, Value};
@@ -24,12 +25,25 @@ impl<'a> Run<'_, 'a> {
     }
 
     /// Removes each stored value at the dotted `key` below `object`. Returns whether there was one.
-    pub fn remove_stored_values(&mut self, object: Object<'a>, key: &'a str) -> ScriptResult<bool> {
+    /// Fails if the script has used such a value after `removal_time`.
+    pub fn remove_stored_values(
+        &mut self,
+        object: Object<'a>,
+        key: &'a str,
+        removal_time: Option<usize>,
+    ) -> ScriptResult<bool> {
         let Object { map, path } = object;
         self.heap.count_work(key.len())?;
         let mut has_removed = self.find_stored_path(map, key) == Some(path)
             && self.find_literal_key(map, key)?.is_some();
         if has_removed {
+            if let Some(time) = removal_time
+                && (self.accesses.get_access(map, key).literal_read_time > time
+                    || self.is_modified_after(map, key, time)?)
+            {
+                let separator = if path.is_empty() { "" } else { "." };
+                return Err(create_conflict_error(&[path, separator, key].concat()));
+            }
             self.store_literal_key(map, key, None)?;
         }
         for (name, path, remainder) in self.list_splits(path, key)? {
@@ -38,7 +52,8 @@ impl<'a> Run<'_, 'a> {
             };
             let mut has_changed_child = false;
             for map in self.list_maps(child)? {
-                has_changed_child |= self.remove_stored_values(Object { map, path }, remainder)?;
+                has_changed_child |=
+                    self.remove_stored_values(Object { map, path }, remainder, removal_time)?;
             }
             if has_changed_child
                 && matches!(child, Value::Map(index) if self.heap.maps[index].content.is_empty())
@@ -87,7 +102,7 @@ impl<'a> Run<'_, 'a> {
                         .create_string(&[prefix, ".", key])?
                         .expect_string()?,
                 };
-                self.remove_stored_values(scope, key)?;
+                self.remove_stored_values(scope, key, None)?;
             }
         }
         Ok(())

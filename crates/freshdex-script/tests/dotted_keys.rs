@@ -1,0 +1,228 @@
+//! Scripts that use dotted keys together with shared collections and with the nested spelling.
+
+use std::collections::BTreeMap;
+
+use bumpalo::Bump;
+use freshdex_core::Schema;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::{ScriptError, SemanticsVersion};
+use freshdex_script::{Interpreter, RowMetadata, Script};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+const PARAMS_JSON: &str = r#"{"a":{"x":7,"i":{"x":8,"l":[]},"l":[]}}"#;
+/// `size()` makes a script run on the whole source.
+const PRELUDES: [&str; 2] = ["", "$.size();"];
+
+fn create_schema() -> Schema {
+    let long = json!({"type": "long"});
+    let object = json!({"properties": {"x": long, "y": long, "l": long, "i.x": long, "i.y": long, "i.l": long}});
+    let body = json!({"mappings": {"dynamic": false, "properties": {"a": object, "b": object, "s": object}}});
+    let definition = parse_index_definition("shop", body.to_string().as_bytes()).unwrap();
+    definition.schema.clone()
+}
+
+/// `$` stands for `ctx._source`. The script runs twice, because an interpreter keeps its parameters.
+fn run_script(schema: &Schema, source: &Value, text: &str) -> Result<Value, ScriptError> {
+    let script = Script::compile_text(&text.replace('$', "ctx._source")).unwrap();
+    let (arena, source_json) = (Bump::new(), source.to_string());
+    let call = script.create_call(PARAMS_JSON, 0);
+    let mut interpreter = Interpreter::new(call, schema, SemanticsVersion::V3, &arena);
+    let row = RowMetadata {
+        key: "key",
+        document_version: Some(1),
+    };
+    let mut create_result = || {
+        let effect = interpreter.run_on_source(row, &source_json)?;
+        Ok(serde_json::from_slice(&effect.create_source(&source_json).unwrap()).unwrap())
+    };
+    let result: Result<Value, ScriptError> = create_result();
+    assert_eq!(
+        result.as_ref().ok(),
+        create_result().ok().as_ref(),
+        "{text}"
+    );
+    result
+}
+
+/// An expected `null` stands for a conflict.
+fn check_cases(source: &Value, cases: &[(&str, Value)]) {
+    let schema = create_schema();
+    for (script, expected) in cases {
+        for prelude in PRELUDES {
+            let result = run_script(&schema, source, &[prelude, script].concat());
+            let actual = result.unwrap_or_else(|error| {
+                assert!(error.reason.contains("conflicts"), "{script}: {error:?}");
+                Value::Null
+            });
+            assert_eq!(&actual, expected, "{prelude}{script}");
+        }
+    }
+}
+
+#[test]
+fn dotted_key_changes_only_its_own_path_of_a_shared_object() {
+    let [old, new] = [1, 2].map(|x| json!({"x": x}));
+    let extended = json!({"x": 1, "y": 2});
+    let cases = [
+        (
+            "$.b = $.a; $.putAll(['a.x': 2])",
+            json!({"a": new, "b": old}),
+        ),
+        ("$.b = $.a; $['b.x'] = 2", json!({"a": old, "b": new})),
+        ("$.b = $.a; $.put('b.x', 2)", json!({"a": old, "b": new})),
+        ("$.b = $.a; $['b.y'] = 2", json!({"a": old, "b": extended})),
+        ("$['b.y'] = 2; $.b = $.a", json!({"a": old, "b": extended})),
+        ("$.s = [$.a]; $['a.x'] = 2", json!({"a": new, "s": [old]})),
+        ("$.b = $.a; $.remove('a.x')", json!({"b": old})),
+        (
+            "$.remove('a.x'); $ = ['a': $.a, 'b': $.a]",
+            json!({"a": {}, "b": old}),
+        ),
+        (
+            "$.remove('a.x'); def m = [:]; m.putAll($); $ = m",
+            json!({}),
+        ),
+        (
+            "$.a = params.a.i; $.b = $.a; $['a.l'] = 2",
+            json!({"a": {"x": 8, "l": 2}, "b": {"x": 8, "l": []}}),
+        ),
+        (
+            "def m = $.a; $['a.x'] = 2; $.clear(); $.a = m",
+            json!({"a": old}),
+        ),
+    ];
+    check_cases(&json!({"a": old}), &cases);
+    let cases = [("$.b = $.a; $['a.x'] = 2", json!({"a.x": 2, "b": {"x": 7}}))];
+    check_cases(&json!({"a.x": 1, "a": {"x": 7}}), &cases);
+}
+
+#[test]
+fn dotted_key_drops_no_later_use_of_the_nested_form() {
+    let cases = [
+        "$['a.x'] += 1; $.a.x += 1",
+        "$['a.x'] = $.a.x + 1; $.a.x++",
+        "$['a.x'] = 5; $.a.x = 6",
+        "$.a = ['x': 5]; $['a.x'] += 1",
+        "$['a.i'] = ['y': 4]; $.a.i.x = 7",
+        "$['a.i'] = ['y': 4]; $.a.i.l.add(7)",
+        "$['a.i'] = ['y': 4]; $['a.i.l'].add(7)",
+        "$['a.i.x'] = 4; $['a.i'] = ['x': 5]",
+        "$.remove('a.x'); $.a.putIfAbsent('x', 0)",
+        "$.a.putIfAbsent('x', $.remove('a.x'))",
+        "$.remove('a.x'); if (!$.a.containsKey('x')) $.a.x = 0",
+        "$.remove('a.i'); $.a.i.x = 7",
+        "$.remove('a.i.l'); $.a.i.l.add(7)",
+    ];
+    let source = json!({"a": {"x": 1, "i": {"l": [2]}}});
+    check_cases(&source, &cases.map(|script| (script, Value::Null)));
+    let create_source = |x: i32, list: Value| json!({"a": {"x": x, "i": {"l": list}}});
+    let cases = [
+        (
+            "$['a.x'] = 5; $.a.put('x', 5)",
+            create_source(5, json!([2])),
+        ),
+        ("$.a.x = 4; $['a.x'] = 5", create_source(5, json!([2]))),
+        (
+            "$['a.x'] += 1; $['a.x'] += 1; $.a.i.l.add(3)",
+            create_source(3, json!([2, 3])),
+        ),
+        (
+            "$['a.x'] += 1; $.a = $.a ?: [:]",
+            create_source(2, json!([2])),
+        ),
+        (
+            "$['a.i.l'] = $['a.i.l'] ?: []; $['a.i.l'].add(3); $.a.i.l.add(4)",
+            create_source(1, json!([2, 3, 4])),
+        ),
+        (
+            "def l = $['a.i.l']; $['a.i.l'] = []; $.a.x = l.remove(0)",
+            create_source(2, json!([])),
+        ),
+        (
+            "def l = $.remove('a.i.l'); l.add(3); $.b = ['l': l]",
+            json!({"a": {"x": 1}, "b": {"l": [2, 3]}}),
+        ),
+        (
+            "$.remove('a.x'); $.a.remove('x')",
+            json!({"a": {"i": {"l": [2]}}}),
+        ),
+    ];
+    check_cases(&source, &cases);
+}
+
+/// Adds the values of `value` by their paths. A dotted key replaces the nested form.
+fn collect_values(value: &Value, path: &str, values: &mut BTreeMap<String, Value>) {
+    match value {
+        Value::Object(members) => {
+            let mut members = Vec::from_iter(members);
+            members.sort_by_key(|(key, _)| key.contains('.'));
+            for (key, child) in members {
+                collect_values(child, &format!("{path}.{key}"), values);
+            }
+        }
+        Value::Array(elements) => {
+            for (index, element) in elements.iter().enumerate() {
+                collect_values(element, &format!("{path}[{index}]"), values);
+            }
+        }
+        _ => drop(values.insert(path.to_owned(), value.clone())),
+    }
+}
+
+fn generate_statement(random: &mut StdRng) -> String {
+    let objects = ["$.a", "$.b", "$.u", "$.s[0]", "params.a"];
+    let [left, right] = [(); 2].map(|()| objects.choose(random).unwrap());
+    let name = ["a", "b", "u"].choose(random).unwrap();
+    let number = random.random_range(10..1000);
+    match random.random_range(0..9) {
+        0 | 1 => format!("$.{name} = {right};"),
+        2 => format!("{left}.i = {right}.i;"),
+        3 => format!("{left}.putAll({right});"),
+        4 => format!("$.s.add({right});"),
+        5 => format!("$.{name} = ['i': {right}.i, 'l': []];"),
+        6 => format!("{left}.x = {number};"),
+        7 => format!("{left}.i.x = {number};"),
+        _ => format!("{left}.i.l.add({number});"),
+    }
+}
+
+/// The model is a run without a mapping, in which a dotted key is an independent entry, as in OpenSearch.
+#[test]
+fn random_script_has_the_values_of_independent_dotted_keys() {
+    let schema = create_schema();
+    let create_object = |x: i32| json!({"x": x, "l": [], "i": {"x": -x, "l": []}});
+    let [a, b, s, u] = [1, 2, 3, 4].map(create_object);
+    let source = json!({"a": a, "b": b, "s": [s], "u": u});
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut statements = Vec::from([(); 4].map(|()| generate_statement(random)));
+        for name in ["a", "b"] {
+            let key = ["x", "y", "i.x", "i.y"].choose(random).unwrap();
+            statements.push(format!(
+                "$['{name}.{key}'] = {};",
+                random.random_range(1000..2000)
+            ));
+        }
+        let is_shuffled = seed % 2 == 0;
+        if is_shuffled {
+            statements.shuffle(random);
+        }
+        let script = PRELUDES.choose(random).unwrap().to_string() + &statements.concat();
+        let expected = run_script(&Schema::default(), &source, &script).unwrap();
+        match run_script(&schema, &source, &script) {
+            Ok(actual) => {
+                let [actual, expected] = [actual, expected].map(|source| {
+                    let mut values = BTreeMap::new();
+                    collect_values(&source, "", &mut values);
+                    values
+                });
+                assert_eq!(actual, expected, "seed {seed}: {script}");
+            }
+            Err(error) => assert!(
+                is_shuffled && error.reason.contains("conflicts"),
+                "seed {seed}: {script}: {error:?}"
+            ),
+        }
+    }
+}
