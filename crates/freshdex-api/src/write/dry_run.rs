@@ -119,6 +119,7 @@ pub(super) enum Outcome {
 pub(super) struct Evaluation {
     pub outcome: Outcome,
     new_state: RowState,
+    has_failed_script: bool,
 }
 
 impl Evaluation {
@@ -126,6 +127,7 @@ impl Evaluation {
     pub fn hash_row(&self, schema: &Schema) -> RowHash {
         let source = match &self.new_state {
             _ if matches!(self.outcome, Outcome::Refused) => return RowHash::NotApplied,
+            _ if self.has_failed_script => return RowHash::Failed,
             RowState::Unknown => None,
             RowState::Missing { .. } => Some(JsonValue::Null),
             RowState::Exists(row) => decode_text(&row.source_json)
@@ -195,6 +197,7 @@ impl<'v, 'a> UpdateParts<'v, 'a> {
 /// What an item does to its row.
 enum Change {
     None,
+    ScriptFailure,
     /// A patch whose values the row has.
     Noop {
         patch_json: String,
@@ -227,6 +230,7 @@ impl DryRun {
         self.evaluate_known_row(schema, item).unwrap_or(Evaluation {
             outcome: Outcome::Unknown,
             new_state: RowState::Unknown,
+            has_failed_script: false,
         })
     }
 
@@ -336,6 +340,7 @@ impl DryRun {
             Some(Evaluation {
                 outcome: Outcome::Refused,
                 new_state: state.clone(),
+                has_failed_script: false,
             })
         };
         let body = match item.action {
@@ -354,8 +359,9 @@ impl DryRun {
             Action::Index | Action::Create => create_replacement(schema, item.source.to_owned()),
         };
         let has_row = row.is_some();
+        let has_failed_script = matches!(change, Change::ScriptFailure);
         let (written_json, new_state) = match change {
-            Change::None => ("{}".to_owned(), state),
+            Change::None | Change::ScriptFailure => ("{}".to_owned(), state),
             Change::Noop { patch_json } => (patch_json, state),
             Change::Delete => (
                 "{}".to_owned(),
@@ -384,6 +390,7 @@ impl DryRun {
                 written_json,
             },
             new_state,
+            has_failed_script,
         })
     }
 
@@ -474,7 +481,7 @@ impl DryRun {
         );
         self.work_bytes += source_json.len() + interpreter.get_work_bytes();
         let Ok(effect) = effect else {
-            return Some(Change::None);
+            return Some(Change::ScriptFailure);
         };
         Some(match (effect.operation, document_version) {
             ("index", Some(_)) | ("create", None) => {
@@ -486,7 +493,7 @@ impl DryRun {
                 if validate_document(schema, item.semantics, written_json)
                     .is_err_and(|error| error.kind != ErrorKind::UnmappedField)
                 {
-                    return Some(Change::None);
+                    return Some(Change::ScriptFailure);
                 }
                 if !is_patch {
                     return Some(create_replacement(schema, source_json));
@@ -502,7 +509,7 @@ impl DryRun {
     }
 }
 
-fn collect_dotted_keys<'v>(value: &'v JsonValue<'_>, keys: &mut BTreeSet<&'v str>) {
+pub(crate) fn collect_dotted_keys<'v>(value: &'v JsonValue<'_>, keys: &mut BTreeSet<&'v str>) {
     match value {
         JsonValue::Object(members) => {
             for (key, value) in members {

@@ -18,6 +18,7 @@ pub use batch::{Batch, Target};
 pub use bulk::{Bulk, parse_bulk};
 pub use decisions::ItemDecisions;
 pub use dry_run::StoredRows;
+pub(crate) use dry_run::collect_dotted_keys;
 pub use response::{BatchResult, ResponseFormat};
 pub use row_request::RowRequest;
 pub use script::InlineScript;

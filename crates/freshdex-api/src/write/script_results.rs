@@ -19,6 +19,8 @@ pub(super) enum RowHash {
     Unknown,
     /// The row is missing, or the condition fails.
     NotApplied,
+    /// The script fails, which a client can tell from a `noop`.
+    Failed,
     Known(u64),
 }
 

@@ -643,6 +643,34 @@ async fn scripts_and_searches_keep_the_dotted_keys_that_precede_their_mapping() 
 }
 
 #[tokio::test]
+async fn update_by_query_keeps_a_dotted_key_that_it_maps() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for (name, size) in [("null", Value::Null), ("list", json!([{"height": 1}]))] {
+        let source = json!({"size.width": 5});
+        store_row_before_mapping(client, name, &source, &json!({"dynamic": true})).await?;
+        let script = json!({"source": "ctx._source.size = params.size", "params": {"size": size}});
+        let path = format!("/{name}/_update_by_query");
+        client.post_json(&path, json!({"script": script})).await?;
+        let search = json!({"query": {"term": {"size.width": 5}}});
+        let response = client
+            .post_json(&format!("/{name}/_search"), search)
+            .await?;
+        let expected = json!({"size": size, "size.width": 5});
+        assert_eq!(response["hits"]["hits"][0]["_source"], expected);
+    }
+    let source = json!({"item": {"size.width": 5}, "size.width": 5});
+    store_row_before_mapping(client, "shop", &source, &json!({"dynamic": true})).await?;
+    let script = json!({"script": "ctx._source.item.size = null; ctx._source.size = ['width': 7]"});
+    client.post_json("/shop/_update_by_query", script).await?;
+    let response = client.post_json("/shop/_search", json!({})).await?;
+    let expected = json!({"item": {"size": null, "size.width": 5}, "size": {"width": 7}});
+    assert_eq!(response["hits"]["hits"][0]["_source"], expected);
+    Ok(())
+}
+
+#[tokio::test]
 async fn unused_branch_maps_no_field_of_an_object_that_its_bulk_adds() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
