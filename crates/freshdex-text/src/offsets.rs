@@ -24,7 +24,17 @@ pub fn locate_tokens(analyzer: Analyzer, text: &str) -> Vec<LocatedToken> {
         CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
     };
     let mut words = text.split_word_bound_indices().peekable();
-    while let Some((offset, mut word)) = words.next() {
+    while let Some((mut offset, mut word)) = words.next() {
+        // UAX #29 attaches a combining mark to a preceding separator, but a token of these scripts can start with one.
+        if let Some(mark_offset @ 1..) = word.find(is_southeast_asian) {
+            let mut starts_with_mark = None;
+            analyze(analyzer, word, |_, token| {
+                starts_with_mark.get_or_insert(token.starts_with(is_southeast_asian));
+            });
+            if starts_with_mark == Some(true) {
+                (offset, word) = (offset + mark_offset, &word[mark_offset..]);
+            }
+        }
         // Unlike UAX #29, the analyzers keep a run of these scripts together.
         while word.starts_with(is_southeast_asian)
             && let Some((start, next)) =

@@ -285,7 +285,12 @@ impl QueryParser<'_> {
             query => query.map(Some),
         };
         if name == "_id" {
-            return apply_leniency(self.create_term_query(name, options.text));
+            return apply_leniency(match (options.kind, options.fuzziness.is_enabled()) {
+                (MatchKind::PhrasePrefix, _) | (_, true) => Err(Error::invalid_request(
+                    "[_id] supports neither [fuzziness] nor a phrase prefix",
+                )),
+                _ => self.create_term_query(name, options.text),
+            });
         }
         let (field_id, field) = self.find_searchable_field(name)?;
         if let FieldKind::Text { analyzer } = field.kind {
@@ -306,6 +311,10 @@ impl QueryParser<'_> {
                 self.create_term_query(name, options.text)
             }
             (MatchKind::Tokens | MatchKind::Phrase, false) => {
+                self.create_term_query(name, options.text)
+            }
+            // As in OpenSearch, no other keyword is similar to the empty string.
+            (MatchKind::Tokens, true) if is_keyword && text.is_empty() => {
                 self.create_term_query(name, options.text)
             }
             (MatchKind::Tokens, true) if is_keyword => options

@@ -249,7 +249,10 @@ fn select_fragments<'a>(
         };
         let mut remaining = &matches[..];
         for range in ranges {
-            let count = remaining.partition_point(|matched| matched.start < range.end);
+            // OpenSearch highlights an empty keyword unless it is the last value.
+            let includes_empty = value.is_empty() && value_index + 1 < values.len();
+            let count =
+                remaining.partition_point(|matched| matched.start < range.end || includes_empty);
             if let Some(matches @ [_, ..]) = remaining.split_off(..count) {
                 fragments.push(Fragment {
                     value_index,
