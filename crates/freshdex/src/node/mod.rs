@@ -202,10 +202,11 @@ async fn run_node(
     let control = threads.get_handle(Executor::Control);
     let reload_signals = listen_for_reload_signals()?;
     let mut client_factory = ClientFactory::new(&args.store)?;
-    let http_listener = bind_listener("--listen", args.listen)?;
+    let http_socket = bind_socket("--listen", args.listen)?;
     let peer_listener = {
         let _guard = control.enter();
-        bind_listener("--peer-listen", args.peer_listen)?
+        let socket = bind_socket("--peer-listen", args.peer_listen)?;
+        start_listening(socket, "--peer-listen")?
     };
 
     let mut stop_signal = Box::pin(listen_for_stop_signal()?);
@@ -245,6 +246,8 @@ async fn run_node(
         address,
         zone: args.zone.clone(),
     };
+    // The store can delay the steps above without a limit. A client that is refused meanwhile tries another node.
+    let http_listener = start_listening(http_socket, "--listen")?;
     tracing::info!(node = member.name, http = %http_listener.local_addr()?, peer = member.address, "node started");
 
     let config = args.to_config();
@@ -291,7 +294,7 @@ async fn run_node(
     }
 }
 
-fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+fn bind_socket(option: &str, address: SocketAddr) -> anyhow::Result<TcpSocket> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
@@ -300,6 +303,13 @@ fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListene
     socket.set_reuseaddr(true)?;
     socket
         .bind(address)
-        .and_then(|()| socket.listen(LISTEN_BACKLOG))
+        .with_context(|| format!("cannot listen on {option} {address}"))?;
+    Ok(socket)
+}
+
+fn start_listening(socket: TcpSocket, option: &str) -> anyhow::Result<TcpListener> {
+    let address = socket.local_addr()?;
+    socket
+        .listen(LISTEN_BACKLOG)
         .with_context(|| format!("cannot listen on {option} {address}"))
 }

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::fixture::*;
@@ -173,4 +173,26 @@ async fn second_process_with_the_same_node_id_warns_and_joins_when_the_first_has
     })
     .await
     .map(drop)
+}
+
+#[tokio::test]
+async fn node_that_waits_for_the_store_at_its_start_refuses_connections() -> Result<()> {
+    let store_listener = TcpListener::bind("127.0.0.1:0").await?;
+    let store_url = format!("http://{}", store_listener.local_addr()?);
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start_without_nodes(ClusterOptions {
+        store_count: 0,
+        ..options
+    })
+    .await?;
+    let command = cluster.build_node_command(0, &[store_url]);
+    let _node = Process::spawn(command, &cluster.get_log_path("waiting-node"))?;
+    let _unanswered_request = tokio::time::timeout(TIMEOUT, store_listener.accept()).await??;
+    let url = cluster.get_clients()[0].get_url();
+    let result = TcpStream::connect(url.trim_start_matches("http://")).await;
+    assert_eq!(
+        result.map(drop).map_err(|error| error.kind()),
+        Err(std::io::ErrorKind::ConnectionRefused)
+    );
+    Ok(())
 }
