@@ -27,8 +27,16 @@ pub(super) type FieldQueues = Mutex<BTreeMap<IndexId, Arc<FieldQueue>>>;
 #[derive(Default)]
 pub(super) struct FieldQueue {
     documents: Mutex<Vec<Vec<NewField>>>,
-    /// Held while a request is in flight.
-    sender: tokio::sync::Mutex<()>,
+    /// Held while a request is in flight. Its value is whether the last one has failed or was cancelled.
+    sender: tokio::sync::Mutex<bool>,
+}
+
+impl FieldQueue {
+    fn add_documents(&self, documents: &[Vec<NewField>]) {
+        let mut queued = self.documents.lock();
+        let free_count = MAX_DOCUMENTS_PER_REQUEST - queued.len();
+        queued.extend(documents.iter().take(free_count).cloned());
+    }
 }
 
 impl Gateway {
@@ -47,38 +55,54 @@ impl Gateway {
         }
     }
 
-    /// Returns once a request with `documents` has ended. If that was another caller's and failed, this one finds its
-    /// fields still missing and calls again.
+    /// Returns once a request with `documents` has ended. A caller whose fields are still missing calls again.
     pub(super) async fn send_new_fields(
         &self,
         index_id: IndexId,
         documents: Vec<Vec<NewField>>,
+    ) -> Result<()> {
+        let timeout = self.config.write_timeout * 2;
+        let request = self.send_queued_fields(index_id, documents);
+        // Whatever has become of its fields, the write has not been sent.
+        match self.runtime.run_with_timeout(timeout, request).await {
+            None => Err(Error::unavailable(format!(
+                "the write's new fields were not added to the mapping within {timeout:?}"
+            ))),
+            Some(Err(error)) if error.kind == ErrorKind::OutcomeUnknown => {
+                Err(Error::unavailable(error.message))
+            }
+            Some(result) => result,
+        }
+    }
+
+    async fn send_queued_fields(
+        &self,
+        index_id: IndexId,
+        own_documents: Vec<Vec<NewField>>,
     ) -> Result<()> {
         let queue = {
             let mut queues = self.field_queues.lock();
             queues.retain(|_, queue| Arc::strong_count(queue) > 1);
             queues.entry(index_id).or_default().clone()
         };
-        {
-            let mut queued = queue.documents.lock();
-            queued.extend(documents);
-            queued.truncate(MAX_DOCUMENTS_PER_REQUEST);
+        queue.add_documents(&own_documents);
+        let mut has_failed = queue.sender.lock().await;
+        if *has_failed {
+            // The failed request may have had them. Calling again would restart the caller's timeout.
+            queue.add_documents(&own_documents);
         }
-        let _sender = queue.sender.lock().await;
+        drop(own_documents);
         let documents = std::mem::take(&mut *queue.documents.lock());
         if documents.is_empty() {
             return Ok(());
         }
-        let result = self
-            .change_catalog(CatalogChange::AddNewFields {
-                index_id,
-                documents,
-            })
-            .await;
-        result.map_err(|error| match error.kind {
-            // Whatever has become of its fields, the write has not been sent.
-            ErrorKind::OutcomeUnknown => Error::unavailable(error.message),
-            _ => error,
+        *has_failed = true;
+        self.change_catalog(CatalogChange::AddNewFields {
+            index_id,
+            documents,
         })
+        .await?;
+        *has_failed = false;
+        Ok(())
     }
 }

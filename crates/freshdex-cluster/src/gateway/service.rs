@@ -53,6 +53,21 @@ impl Gateway {
     /// Each change can be repeated safely. One that was sent and not answered may have been made.
     pub(super) async fn change_cluster(
         &self,
+        request: Administration,
+    ) -> Result<AdministrationReply> {
+        // Above the coordinator's own deadline for fencing, which it cannot report without the store.
+        let timeout = self.config.write_timeout * 5 / 2;
+        let change = self.send_cluster_change(request);
+        let reply = self.runtime.run_with_timeout(timeout, change).await;
+        reply.unwrap_or_else(|| {
+            let message =
+                format!("the coordinator has not confirmed the change within {timeout:?}");
+            Err(Error::new(ErrorKind::OutcomeUnknown, message))
+        })
+    }
+
+    async fn send_cluster_change(
+        &self,
         mut request: Administration,
     ) -> Result<AdministrationReply> {
         let start_time = self.runtime.get_time();

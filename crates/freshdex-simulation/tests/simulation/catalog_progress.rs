@@ -2,10 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::catalog::CatalogChange;
-use freshdex_core::mapping::SettingsUpdate;
+use freshdex_core::mapping::{NewField, SettingsUpdate};
+use freshdex_core::{Error, ErrorKind};
 use freshdex_runtime::Pool;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::StoreFault;
+use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -165,6 +168,48 @@ fn settings_change_whose_reply_is_lost_does_not_undo_a_later_one() {
             .definition
             .replica_count;
         ensure!(replica_count == Some(2), "lost update: {replica_count:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn catalog_changes_and_new_fields_end_during_a_store_outage() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        create_indexes(cluster).await?;
+        let gateway = fixture.choose_other_node();
+        let add_field = async |number: u32| {
+            sleep(SECOND / 2 * number).await;
+            let field = NewField {
+                path: format!("field{number}"),
+                mapping_json: r#"{"type":"long"}"#.to_owned(),
+            };
+            let call = gateway.call_node(|node| async move {
+                let index = node.find_cached_index("new").await?;
+                node.add_new_fields(index.id, vec![vec![field]]).await
+            });
+            let reply = timeout(21 * SECOND, call).await.ok().flatten();
+            reply.map(|result| result.map_err(|error| error.kind))
+        };
+        cluster
+            .store
+            .add_rule(60 * SECOND, |_| Some(StoreFault::Discard));
+        let (replies, alias_reply) = futures::join!(
+            join_all((0..6).map(add_field)),
+            timeout(26 * SECOND, move_alias(&gateway, "new"))
+        );
+        ensure!(
+            replies == [Some(Err(ErrorKind::Unavailable)); 6],
+            "new fields: {replies:?}"
+        );
+        let error = (alias_reply.context("the alias change has no reply")?.err())
+            .context("the alias change has succeeded")?;
+        ensure!(error.downcast::<Error>()?.kind == ErrorKind::OutcomeUnknown);
+
+        sleep(40 * SECOND).await;
+        cluster.wait_until_green().await?;
+        let replies = join_all((0..6).map(add_field)).await;
+        ensure!(replies == [Some(Ok(())); 6], "afterward: {replies:?}");
         Ok(())
     });
 }
