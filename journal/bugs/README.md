@@ -1,6 +1,6 @@
 # Bugs
 
-One entry per bug: who found it, how it showed, its cause, the fix and its test.
+One entry per bug: who found it, how it showed, its cause, the fix and its test. [leads.md](leads.md) has the result of each unconfirmed lead.
 
 Together, the fixes cost 13% more CPU on one node and 34% on three. A single node's p99 rises by 80 ms for writes and 59 ms for searches, by the medians of
 [three alternating runs](../../docs/performance.md#current-release). The single fixes were not separated in those runs.
@@ -120,6 +120,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [The simulation retried `IndexNotFound` without a limit, and accepted leaked quantizers](test-04-weakened-simulation-checks.md)
 - [The range aggregation's edge cases skipped `integer`](test-05-integer-range-edges.md)
 - [A contained panic failed no simulation](test-06-contained-panics.md)
+- [A seeded defect was missed, and three tests covered less than in `dd3df4c`](test-07-missed-defect-and-narrowed-tests.md)
 
 ## Later finds
 
@@ -141,6 +142,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
+- [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
@@ -161,7 +163,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
-- [A drain hands a shard to a node that cannot write to its index (open)](new-drain-target-cannot-write-index.md)
+- [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
 - [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
 - [A drain waited for a target that had lost the store](new-drain-to-storeless-target.md)
@@ -173,6 +175,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [After a script that names no member, an upsert of the same bulk got 409 or mapped its unused `doc`](new-dry-run-skips-memberless-script.md)
 - [`replication.type` was refused, and `filter_path` ignored an escaped dot](new-dump-setting-and-escaped-dot.md)
 - [Dynamic mapping refuses some documents that OpenSearch accepts (partly unsupported)](new-dynamic-mapping-refuses-documents.md)
+- [A large dynamic template let one document exhaust a node's memory](new-dynamic-template-exhausts-memory.md)
 - [A wrongly empty listing ended the repair of a shard without a flush](new-empty-listing-ends-repair.md)
 - [A store that briefly hid its objects left shards red until an operator acted](new-empty-listing-needs-operator.md)
 - [A catalog change was applied twice after a thousand other requests](new-evicted-change-token.md)
@@ -182,6 +185,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
 - [Flushes kept a node from proving the loss of a log's end](new-flushes-delay-log-positions.md)
 - [A forwarded 429 or 503 had no `Retry-After`](new-forwarded-refusal-lacks-retry-after.md)
+- [Searches for frequent words timed out on a node that `dd3df4c` could serve](new-frequent-words-saturate-node.md)
 - [Pages by `from` in the default order overlap across a flush](new-from-pages-across-flush.md)
 - [Health was briefly red while the coordinator drained](new-health-red-in-coordinator-drain.md)
 - [Hedges kept a store with a limited request rate saturated](new-hedges-saturate-store.md)
@@ -193,6 +197,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Import proposed mappings that the server refuses](new-import-refuses-own-proposal.md)
 - [An import over a slow link stopped with 408](new-import-slow-uplink.md)
 - [The failing WAL uploads of one index stopped the writes of all indexes](new-index-holds-all-permits.md)
+- [A write gets 504 when a partitioned coordinator flushes its shard](new-isolated-flush-fails-write.md)
 - [The default values of Java's high-level client were refused](new-java-default-requests.md)
 - [Two ordinary kills quarantined an index that its node was serving](new-kills-quarantine-serving-index.md)
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
@@ -208,10 +213,11 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Enabling a template's nested field counted its properties twice](new-marker-becomes-fields.md)
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
-- [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
+- [A kill during the retry of a quarantined index reset its crash count](new-memory-retry-crash-loop.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
+- [A change by query with `now` counts as idempotent (no bug)](new-now-counts-as-idempotent.md)
 - [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
 - [Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator](new-old-coordinator-blocks-bulk.md)
 - [The first reads on an outdated cluster state missed the last writes](new-older-state-hides-last-writes.md)
@@ -236,7 +242,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
 - [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
 - [A restart soon after a wide split exhausted the node's memory](new-restart-after-split-exhausts-memory.md)
-- [A restarted node counted twice toward the cluster size (open)](new-restarted-node-counted-twice.md)
+- [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
 - [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
 - [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
@@ -247,8 +253,10 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Searches with a score cursor timed out and starved others under writes](new-score-cursors-starve-searches.md)
 - [Pages by `_score` repeated or skipped rows across a flush](new-score-pages-across-flush.md)
 - [Pages by score skipped rows during a rolling upgrade](new-score-pages-in-upgrade.md)
+- [A script in a bulk could not add the first value to an empty list or object](new-script-adds-to-empty-container.md)
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
+- [A script's result still depended on a later item of its bulk](new-script-comparison-has-gaps.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
@@ -259,15 +267,18 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [During an upgrade, a first scroll id skips a page after a pause](new-scroll-pause-during-upgrade.md)
 - [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
 - [A WAL segment that could not be stored blocked its index forever](new-segment-retried-forever.md)
+- [A segment that returns just after its seal is only logged (open)](new-segment-returns-just-after-seal.md)
 - [A change of settings was applied twice, and undid a later one](new-settings-applied-twice.md)
 - [Packet loss on all paths made the coordinator unhealthy](new-shared-loss-slows-pings.md)
 - [An index was not quarantined if the enforced memory limit exceeded `--memory-mib`](new-shared-machine-crash-loop.md)
 - [Equally slow disks made a standby unhealthy](new-shared-slow-disks.md)
-- [Equally slow downloads made a standby unhealthy (open)](new-shared-slow-downloads.md)
+- [Equally slow downloads made a standby unhealthy](new-shared-slow-downloads.md)
+- [A store that delays only WAL PUTs makes the only owner unhealthy (open)](new-shared-slow-wal-puts.md)
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
+- [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
 - [Uploads that are slow for all nodes, but not for the probe, replace owners](new-slow-upload-periods.md)
 - [Other clients' new fields starve a small bulk](new-small-bulk-starved-by-new-fields.md)
 - [Small differences in limits, aliases and options](new-small-limit-differences.md)
@@ -284,15 +295,17 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
-- [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
+- [A stall of only the lease's key stops all searches](new-stalled-lease-key.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
 - [A standby could not prove the loss of overlapping batches](new-standby-position-lags.md)
+- [A node that started during a store outage accepted connections and answered none](new-starting-node-hangs.md)
 - [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
 - [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
 - [A store with many slow PUTs hid one node's PUT fault (open)](new-store-tail-hides-slow-node.md)
 - [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)
-- [Some searches ignored a field that a template had disabled (open for two kinds of search)](new-stored-only-fields.md)
+- [Some searches ignored a field that a template had disabled (open for two kinds of search and one of change)](new-stored-only-fields.md)
 - [A new coordinator never replaced an owner without the store](new-storeless-owner-never-replaced.md)
+- [A takeover waited for the standby loads of a restarted node](new-takeover-behind-standby-loads.md)
 - [A task that was reported as ended changed rows after a partition](new-task-continues-after-partition.md)
 - [A node that had just restarted answered a change by query with "its node was removed"](new-task-on-restarted-node.md)
 - [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
@@ -301,11 +314,12 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Import and export needed gigabytes for repeated or absent values](new-transfer-memory.md)
 - [Truncating an open cache file ended the node with SIGBUS](new-truncated-cache-file.md)
 - [A file that was truncated while a shard loaded aborted the node](new-truncation-during-open-aborts.md)
-- [Two flipped bits cancelled in a payload's checksum (partly open)](new-two-bits-pass-payload-checksum.md)
+- [Two flipped bits cancelled in a payload's checksum](new-two-bits-pass-payload-checksum.md)
 - [Writes that changed no row exhausted a node's memory, also at each restart](new-unchanged-rows-exhaust-memory.md)
 - [A `--memory-mib` that nothing enforces misled the quarantine (partly fixed)](new-unenforced-memory-limit.md)
 - [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
 - [An unused branch mapped a field of an object that its bulk added](new-unread-row-maps-unused-branch.md)
+- [An unreadable manifest confirmed a segment that had overwritten its seal](new-unreadable-manifest-confirms-segment.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
 - [An unused upsert mapped fields in a bulk of very large rows](new-unused-upsert-of-large-rows.md)
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
@@ -316,8 +330,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
 - [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
+- [An update that got 409 mapped a field after a versioned patch without a change](new-versioned-noop-maps-field.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
 - [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)
-- [A deletion by query ignores a nested field's child behind a leading wildcard (open)](new-wildcard-misses-nested-child.md)
+- [A deletion by query ignored a nested field's child behind a leading wildcard](new-wildcard-misses-nested-child.md)
 - [Queries missed an acknowledged write after a split's switch or a mapping change](new-write-before-published-definition.md)
-- [A coordinator with a stopped clock acknowledged a write to a deleted index (open if all voters are paused)](new-write-to-deleted-index-acknowledged.md)
+- [A coordinator with a stopped clock acknowledged a write to a deleted index](new-write-to-deleted-index-acknowledged.md)
