@@ -3,6 +3,8 @@
 //! Every statement runs once, whatever its conditions, on a row that has a sample value in each mapped field.
 //! The prediction only decides whether the gateway reads the row, so it may have members that no run sets.
 
+use std::cell::Cell;
+
 use bumpalo::Bump;
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
@@ -22,6 +24,8 @@ const UNKNOWN_TEXT: &str = "\u{fdd0}?";
 /// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
 const WORK_PER_INPUT_BYTE: usize = 64;
 const MIN_WORK_BYTES: usize = 64 << 10;
+/// The limit of fields and objects in the samples of one prediction. It exceeds the default `total_fields.limit`.
+const MAX_SAMPLE_PATH_COUNT: usize = 1024;
 
 impl Script {
     /// Returns whether the script can reach the top-level member `name`, also through a dotted key.
@@ -93,9 +97,16 @@ impl Script {
             return Ok(None);
         }
         let arena = Bump::new();
+        let mut remaining_path_count = MAX_SAMPLE_PATH_COUNT;
+        let is_limit_exceeded = Cell::new(false);
         let mut read_sample = |name| {
-            let sample = create_sample(schema, find_member(schema, name)?);
-            Some(SourceValue::Json(arena.alloc_str(&sample.to_string())))
+            let sample = create_sample(
+                schema,
+                find_member(schema, name)?,
+                &mut remaining_path_count,
+            );
+            is_limit_exceeded.set(is_limit_exceeded.get() || sample.is_none());
+            Some(SourceValue::Json(arena.alloc_str(&sample?.to_string())))
         };
         let row = RowMetadata {
             key: SAMPLE_TEXT,
@@ -119,6 +130,11 @@ impl Script {
         run.operation = Value::String("index");
         run.assign_source(Value::Source)?;
         let effect = run.create_effect()?;
+        if is_limit_exceeded.get() {
+            return Err(create_argument_error(format!(
+                "the script uses more than {MAX_SAMPLE_PATH_COUNT} fields and objects"
+            )));
+        }
         let json = String::from_utf8_lossy(&effect.members_json);
         let mut members =
             JsonValue::parse_source(&json).map_err(|error| create_argument_error(error.message))?;
@@ -194,16 +210,24 @@ fn find_member<'a>(schema: &'a Schema, name: &str) -> Option<&'a Member> {
     Some(&schema.members[usize::from(schema.find_member(name)?)])
 }
 
-fn create_sample<'a>(schema: &'a Schema, member: &'a Member) -> JsonValue<'a> {
-    let mut sample = JsonValue::Object(Vec::new());
+/// Returns `None` if `member` has more fields and objects than `remaining_path_count`, which they reduce.
+fn create_sample<'a>(
+    schema: &'a Schema,
+    member: &'a Member,
+    remaining_path_count: &mut usize,
+) -> Option<JsonValue<'a>> {
+    *remaining_path_count = remaining_path_count.checked_sub(member.inputs.len())?;
+    let mut values = Vec::new();
     // An object may have no fields yet.
     let prefix = format!("{}.", member.name);
     for path in
         (schema.objects.range(prefix.clone()..)).map_while(|(path, _)| path.strip_prefix(&prefix))
     {
-        path.split('.').fold(&mut sample, |parent, key| {
-            parent.get_or_insert_member(key, JsonValue::Object(Vec::new()))
-        });
+        *remaining_path_count = remaining_path_count.checked_sub(1)?;
+        values.push((
+            Vec::from_iter(path.split('.')),
+            JsonValue::Object(Vec::new()),
+        ));
     }
     // A leaf precedes its multi-fields and its `copy_to` targets.
     for input in member.inputs.iter().rev() {
@@ -219,10 +243,31 @@ fn create_sample<'a>(schema: &'a Schema, member: &'a Member) -> JsonValue<'a> {
             FieldKind::Date => JsonValue::String("1970-01-01".into()),
             FieldKind::Vector { .. } => JsonValue::Array(vec![JsonValue::Number("1.0")]),
         };
-        let nest_value = |value, key: &'a String| JsonValue::Object(vec![(key.into(), value)]);
-        sample.merge_patch(input.path.iter().rfold(leaf, nest_value));
+        values.push((input.path.iter().map(String::as_str).collect(), leaf));
     }
-    sample
+    values.sort_by(|left, right| left.0.cmp(&right.0));
+    let mut sample = JsonValue::Object(Vec::new());
+    for (path, value) in values {
+        *path.into_iter().fold(&mut sample, get_or_append_member) = value;
+    }
+    Some(sample)
+}
+
+/// Returns the last member of `parent`, which is first appended unless it is named `key`.
+fn get_or_append_member<'v, 'a>(
+    parent: &'v mut JsonValue<'a>,
+    key: &'a str,
+) -> &'v mut JsonValue<'a> {
+    match parent {
+        JsonValue::Object(members) => {
+            if members.last().is_none_or(|(name, _)| name != key) {
+                members.push((key.into(), JsonValue::Object(Vec::new())));
+            }
+            let index = members.len() - 1;
+            &mut members[index].1
+        }
+        leaf => leaf,
+    }
 }
 
 /// Removes the mapped fields, whose samples need not be valid values.

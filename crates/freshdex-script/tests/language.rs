@@ -211,3 +211,29 @@ fn copied_string_keeps_half_of_a_surrogate_pair() {
         source_json.replace(":1", r#":"\ud800""#)
     );
 }
+
+#[test]
+fn prediction_creates_no_sample_of_a_wide_member() {
+    let script = Script::compile_text("ctx._source.total = ctx._source.stats.views").unwrap();
+    for (object_count, has_prediction) in [(10, true), (1100, false)] {
+        let properties =
+            (0..object_count).map(|number| (format!("o{number}"), json!({"type": "object"})));
+        let mut properties = serde_json::Map::from_iter(properties);
+        properties.insert("views".to_owned(), json!({"type": "long"}));
+        let definition = json!({
+            "settings": {"index.mapping.total_fields.limit": 2000},
+            "mappings": {"properties": {"stats": {"properties": properties}}},
+        });
+        let definition = parse_index_definition("rows", definition.to_string().as_bytes()).unwrap();
+        let result = script.predict_members(&definition.schema, "{}");
+        match has_prediction {
+            true => assert!(result.is_ok(), "{result:?}"),
+            false => assert!(
+                result
+                    .unwrap_err()
+                    .reason
+                    .contains("more than 1024 fields and objects")
+            ),
+        }
+    }
+}
