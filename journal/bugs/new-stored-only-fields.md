@@ -28,7 +28,9 @@ They now decide for each object that has ever lacked that trace.
 
 **Without the template.** Such a request still ended the guard, because it equaled the documented remedy. Repeating a disabled object now leaves no trace, and the remedy is an explicit `dynamic: false`,
 which no derived mapping has and which an export keeps. An unmarked object has also lost its `copy_to`, so a change with `must_not` is a 400 if it searches a target of the mapping's other fields.
-Without a negation, missing values only keep rows from matching. A marker survives `PUT _mapping`, a new index and a restore. A new index that is created with an unmarked mapping has the user's own disabled object, as in OpenSearch.
+The fields tester then deleted the wrong row through `min_score`, through `sort` with `max_docs`, and after adding the documented marker, which has no `copy_to`. Those are now refused too, as is `knn`.
+An added marker differs from a template's by its missing `type`. `change_by_query_does_not_select_by_a_target_that_may_lack_values` fails without the fix.
+A marker survives `PUT _mapping`, a new index and a restore. A new index that is created with an unmarked mapping has the user's own disabled object, as in OpenSearch.
 
 **Tests.** `search_of_a_stored_only_field_names_the_unsupported_types`, `search_of_a_stored_only_field_fails_in_an_index_without_markers`,
 `search_ignores_an_object_that_the_user_has_disabled`, and `stored_only_fields.rs` of the process tests.
@@ -43,5 +45,5 @@ break searches that work on `dd3df4c`. A schema cannot hold a copy to an unmappe
 
 **Cost.** A search with a field pattern parses the mapping of an index with markers or unmarked objects, and fetches the templates if it may cover one of the latter; not measured.
 A change by query that covers a user's own `{"type": "object", "enabled": false}` in an older or restored index, or from a dynamic template, is a 400 until `PUT _mapping` gives it `dynamic: false`.
-So is one with `must_not` that searches a `copy_to` target in such an index.
+So is one with `must_not`, `min_score`, `knn` or a limited sort that uses a `copy_to` target in such an index.
 A copied value must fit its target: an object or array form of a `geo_point` with `copy_to` is a 400 in OpenSearch 3.5, and the object form now is here.

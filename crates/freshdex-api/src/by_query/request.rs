@@ -39,6 +39,7 @@ fn parse_selection(
     definition: &IndexDefinition,
     templates: &Templates,
     body: &[u8],
+    is_ranked: bool,
 ) -> freshdex_core::Result<Search> {
     let parse_body = |schema: &Schema| parse_search(schema, body, &Parameters::default());
     let mut search = parse_body(&definition.schema)?;
@@ -46,9 +47,13 @@ fn parse_selection(
     patterns.extend(search.searches_all_fields.then(|| "*".to_owned()));
     let mut fields = StoredOnlyFields::from_definition(definition)?;
     fields.add_template_fields(templates, &definition.name)?;
-    fields.check_change(definition, &search.request.query, &patterns, |schema| {
-        parse_body(schema).map(drop)
-    })?;
+    fields.check_change(
+        definition,
+        &search.request.query,
+        is_ranked,
+        &patterns,
+        |schema| parse_body(schema).map(drop),
+    )?;
     Ok(search)
 }
 
@@ -96,16 +101,20 @@ impl ChangeByQuery {
         }
         let search_body = JsonValue::Object(search_members).to_string();
         let schema = &change.index.definition.schema;
-        let mut search =
-            parse_selection(&change.index.definition, templates, search_body.as_bytes())
-                .map_err(|error| ApiError::with_type("parsing_exception", error))?;
         // The parsed sort is also empty for `_score`.
-        let sort = body
-            .find_member("sort")
-            .filter(|sort| **sort != JsonValue::Null);
+        let has_sort = (body.find_member("sort"))
+            .is_some_and(|sort| *sort != JsonValue::Null && !sort.list_elements().is_empty());
+        let is_ranked = has_sort && change.row_limit != u64::MAX;
+        let mut search = parse_selection(
+            &change.index.definition,
+            templates,
+            search_body.as_bytes(),
+            is_ranked,
+        )
+        .map_err(|error| ApiError::with_type("parsing_exception", error))?;
         // With `max_docs`, the order of `sort: _doc` selects the rows.
         search.is_unordered &= change.row_limit == u64::MAX;
-        search.is_unordered |= sort.is_none_or(|sort| sort.list_elements().is_empty());
+        search.is_unordered |= !has_sort;
         let member_names = match &change.script {
             // A row may have values that precede `dynamic: true`. A restored index has no history that would tell.
             _ if !is_delete && schema.may_add_fields() => None,

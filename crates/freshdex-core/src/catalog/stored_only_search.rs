@@ -30,6 +30,8 @@ pub struct StoredOnlyFields {
     has_dynamic_object: bool,
     /// The disabled objects that may be stored-only fields without a marker.
     unmarked_paths: BTreeSet<String>,
+    /// The formerly unmarked objects to which `PUT _mapping` may have added a marker that omits their `copy_to`.
+    late_marker_paths: BTreeSet<String>,
 }
 
 /// Returns whether `object` is disabled, but not by a request to this release, and has no `dynamic` to confirm that.
@@ -109,8 +111,10 @@ fn may_cover_descendant(patterns: &[impl AsRef<str>], path: &str) -> bool {
     })
 }
 
-fn has_negation(clause: &Query) -> bool {
+/// Returns whether a missing value can add a match of `clause`.
+fn may_match_missing_values(clause: &Query) -> bool {
     matches!(clause, Query::Bool(query) if !query.must_not.is_empty())
+        || matches!(clause, Query::MinScore { .. } | Query::Knn { .. })
 }
 
 fn describe_types() -> String {
@@ -132,6 +136,12 @@ impl StoredOnlyFields {
                 .or(mapping.find_member("properties")))
             .is_some();
             if let Some(marker) = find_marker(mapping) {
+                if mapping.find_member("type").is_none()
+                    && undeclared_paths.contains(&path)
+                    && parse_copy_targets(&marker.to_string()).is_empty()
+                {
+                    fields.late_marker_paths.insert(path.clone());
+                }
                 fields.add_marker(path, marker);
             } else if may_be_derived && undeclared_paths.contains(&path) {
                 fields.unmarked_paths.insert(path);
@@ -209,10 +219,12 @@ impl StoredOnlyFields {
 
     /// Like [`Self::check_search`], for a change by `query`. That must not depend on an unmarked object either, nor on a
     /// `copy_to` target that lacks stored-only values. `parse_search` parses its valid search with another schema.
+    /// `is_ranked` tells whether a sort and a limit select among the matches.
     pub fn check_change(
         &self,
         definition: &IndexDefinition,
         query: &Query,
+        is_ranked: bool,
         patterns: &[impl AsRef<str>],
         parse_search: impl Fn(&Schema) -> Result<()>,
     ) -> Result<()> {
@@ -237,16 +249,16 @@ impl StoredOnlyFields {
                 describe_types()
             )));
         }
-        // An unmarked object has lost its `copy_to`. Missing values add matches only below a negation.
-        if let Some(path) = self.unmarked_paths.iter().find(is_unconfirmed)
-            && query.contains_clause(has_negation)
+        // An unmarked object has lost its `copy_to`. Other changes only skip the rows that lack its values.
+        if let Some(path) =
+            (self.unmarked_paths.union(&self.late_marker_paths)).find(is_unconfirmed)
+            && (is_ranked || query.contains_clause(may_match_missing_values))
         {
             let mut targets = schema.dynamic_rules.list_copy_targets();
             targets.extend(parse_copy_targets(&definition.mappings_json));
             targets.retain(|target| check_path_length(target).is_ok());
             if may_search_targets(schema, targets, patterns, &parse_search)? {
-                let action =
-                    "have both [must_not] and a [copy_to] target that can lack the values of";
+                let action = "use [must_not], [min_score], [knn] or [sort] with [max_docs], and a [copy_to] target that can lack the values of";
                 return Err(create_unmarked_error(action, path));
             }
         }

@@ -296,3 +296,51 @@ async fn change_by_query_ignores_an_object_that_the_user_has_disabled() -> Resul
     assert!(!is_query_refused(client, "_delete_by_query", &query).await);
     Ok(())
 }
+
+#[tokio::test]
+async fn change_by_query_does_not_select_by_a_target_that_may_lack_values() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let mut properties = json!({
+        "ip": {"type": "object", "enabled": false}, "all": {"type": "keyword"},
+        "host": {"type": "keyword", "copy_to": "all"},
+    });
+    restore_index(client, json!({"properties": properties})).await?;
+    let marker = json!({"enabled": false, "properties": {"_stored_only": {}}});
+    for mappings in [json!({}), json!({"ip": marker})] {
+        (client.send_request(
+            Method::PUT,
+            "/logs/_mapping",
+            json!({"properties": mappings}),
+        ))
+        .await?;
+        for (field, is_refused) in [("all", true), ("host", false)] {
+            let term = json!({"term": {field: "192.0.2.1"}});
+            let score = json!({"functions": [{"filter": term, "weight": 0}], "min_score": 0.5});
+            for body in [
+                json!({"query": {"bool": {"must_not": term}}}),
+                json!({"query": {"match_all": {}}, "sort": field, "max_docs": 1}),
+                json!({"query": {"function_score": score}}),
+            ] {
+                let result = client.post_json("/logs/_delete_by_query", &body).await;
+                let result = result.inspect_err(|error| {
+                    assert!(error.to_string().contains("[copy_to]"), "{error}")
+                });
+                assert_eq!(result.is_err(), is_refused, "{mappings} {body}");
+            }
+        }
+    }
+    // A template's marker has each `copy_to` of its field, also after an export.
+    client.send_request(Method::DELETE, "/logs", "").await?;
+    properties["ip"] = json!({"type": "ip"});
+    put_template(client, json!({"properties": properties})).await?;
+    client.post_json("/logs/_doc/1", json!({"new": 1})).await?;
+    let query = json!({"term": {"all": "alpha"}});
+    assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    let exported = client.get_json("/logs/_mapping").await?["logs"]["mappings"].take();
+    client.send_request(Method::DELETE, "/logs", "").await?;
+    restore_index(client, exported).await?;
+    assert!(!is_query_refused(client, "_delete_by_query", &query).await);
+    Ok(())
+}
