@@ -155,6 +155,8 @@ pub(super) struct DryRun {
     pub stored_rows: Arc<StoredRows>,
     /// For each key, its last valid item's index and the state after that.
     states: BTreeMap<String, (usize, RowState)>,
+    /// The keys whose stored row, or one of whose recorded items, may have a dotted key.
+    pub dotted_rows: BTreeSet<String>,
     /// The required size of [`StoredRows::growth_credit`].
     growth_bytes: usize,
     is_budget_exceeded: bool,
@@ -214,6 +216,7 @@ impl DryRun {
         Self {
             stored_rows,
             states: BTreeMap::new(),
+            dotted_rows: BTreeSet::new(),
             growth_bytes: 0,
             is_budget_exceeded: false,
             work_bytes: 0,
@@ -279,6 +282,9 @@ impl DryRun {
     /// Records that `item` is sent. If its result exceeds the free budget, no further script runs.
     pub fn record_item(&mut self, item: ItemRequest<'_>, evaluation: Evaluation) {
         if self.stored_rows.documents.contains_key(item.key) {
+            if !self.dotted_rows.contains(item.key) && self.may_add_dotted_key(item) {
+                self.dotted_rows.insert(item.key.to_owned());
+            }
             let input_bytes = self.get_state(item.key).get_source_bytes() + item.source.len();
             let added_bytes = (evaluation.new_state.get_source_bytes()).saturating_sub(input_bytes);
             self.growth_bytes += added_bytes * RESULT_COPY_COUNT;
@@ -287,6 +293,31 @@ impl DryRun {
             self.states
                 .insert(item.key.to_owned(), (item.index, evaluation.new_state));
         }
+    }
+
+    /// Returns whether `item` may have a dotted key. For the first item of a row, the stored source counts too.
+    fn may_add_dotted_key(&self, item: ItemRequest<'_>) -> bool {
+        let has_dotted_key = |value: &JsonValue<'_>| {
+            let mut keys = BTreeSet::new();
+            collect_dotted_keys(value, &mut keys);
+            !keys.is_empty()
+        };
+        if !self.states.contains_key(item.key)
+            && let RowState::Exists(row) = self.get_state(item.key)
+            && (decode_text(&row.source_json).and_then(JsonValue::parse_source))
+                .map_or(true, |source| has_dotted_key(&source))
+        {
+            return true;
+        }
+        item.action != Action::Delete
+            && JsonValue::parse_source(item.source).map_or(true, |body| {
+                let script = body
+                    .find_member("script")
+                    .filter(|_| item.action == Action::Update);
+                has_dotted_key(&body)
+                    || (script.and_then(|script| InlineScript::parse_value(script).ok()))
+                        .is_some_and(|inline| inline.script.may_use_dotted_key)
+            })
     }
 
     pub fn has_later_item(&self, key: &str, item_index: usize) -> bool {

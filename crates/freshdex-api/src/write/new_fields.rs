@@ -307,11 +307,14 @@ impl NewFields {
                 evaluation =
                     dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
             }
-            if let Some(run) = self.script_results.find_current_run(self.item_position) {
-                run.row_hash =
-                    Some(evaluation.hash_row(self.extended_schema.as_deref().unwrap_or(schema)));
-            }
+            let schema = self.extended_schema.as_deref().unwrap_or(schema);
+            let run = self.script_results.find_current_run(self.item_position);
+            let row_hash = run.is_some().then(|| evaluation.hash_row(schema));
             dry_run.record_item(item, evaluation);
+            // Without a dotted key, the fields of later items cannot change the result.
+            if let Some(run) = run.filter(|_| dry_run.dotted_rows.contains(item.key)) {
+                run.row_hash = row_hash;
+            }
         }
         if let Some(decision) = decision {
             self.decisions.record_decision(self.item_position, decision);

@@ -3,7 +3,7 @@
 //! Apply has one schema per batch, in which a dotted key of that object is already a path. The dry run that adds the
 //! fields sees each script with only those of the earlier items, and the next one compares its results with those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ pub(super) struct ScriptRun {
     pub item_position: usize,
     pub key: String,
     script: Arc<Script>,
-    /// `None` unless a dry run has recorded the item.
+    /// `None` unless a dry run has recorded the item, and its row may have a dotted key.
     pub row_hash: Option<RowHash>,
 }
 
@@ -59,12 +59,17 @@ impl ScriptResults {
         }
     }
 
-    /// Iterates over the scripts that may use a member below which a later item adds a field.
+    /// Iterates over the scripts that may use a member below which a later item adds a field, and over the later
+    /// scripts of their rows, which can see the spelling of the keys that the former have stored.
     pub fn list_affected_runs(&self) -> impl Iterator<Item = &ScriptRun> {
-        self.runs.iter().filter(|run| {
-            (self.extended_members.iter()).any(|(name, &position)| {
+        let mut affected_keys = BTreeSet::new();
+        self.runs.iter().filter(move |&run| {
+            if (self.extended_members.iter()).any(|(name, &position)| {
                 position > run.item_position && run.script.may_use_member(name)
-            })
+            }) {
+                affected_keys.insert(&run.key);
+            }
+            affected_keys.contains(&run.key)
         })
     }
 }

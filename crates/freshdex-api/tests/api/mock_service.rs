@@ -65,6 +65,8 @@ pub struct State {
     pub error: Option<Error>,
     /// The results of keys that are not `Updated`.
     pub statuses: BTreeMap<&'static str, OperationStatus>,
+    /// Makes each write report `_version` 0, as an owner below cluster version 3 does for a deleted row.
+    pub omits_document_versions: bool,
     pub search_response: SearchResponse,
     /// The health of the next calls; then green.
     pub health_sequence: VecDeque<Health>,
@@ -306,7 +308,7 @@ impl Service for MockService {
                 .get(key)
                 .copied()
                 .unwrap_or(OperationStatus::Updated),
-            document_version: 2,
+            document_version: if state.omits_document_versions { 0 } else { 2 },
             sequence_number: key.len() as u64,
             detail: None,
         };

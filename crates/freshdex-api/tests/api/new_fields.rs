@@ -132,3 +132,32 @@ async fn marker_beyond_the_limits_of_a_path_is_omitted_during_an_upgrade() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the refused upsert has mapped its field")]
+async fn known_issue_upsert_below_a_remembered_delete_maps_no_field_during_an_upgrade() {
+    let bulk = r#"{"update":{"_id":"missing","version":1,"version_type":"external"}}
+{"doc":{"added":1},"doc_as_upsert":true}
+"#;
+    for (version, message) in [
+        (ClusterVersion::V3, "the control has mapped a field"),
+        (
+            ClusterVersion::V2,
+            "the refused upsert has mapped its field",
+        ),
+    ] {
+        let server = start_server().await;
+        server.lock_state().cluster_version = Some(version);
+        server.lock_state().omits_document_versions = version == ClusterVersion::V2;
+        let response = server
+            .send_request("POST /dynamic/_bulk", bulk)
+            .await
+            .expect_json(200);
+        assert_eq!(response["items"][0]["update"]["status"], 409);
+        let mapping = server
+            .send_request("GET /dynamic/_mapping", "")
+            .await
+            .expect_json(200);
+        assert!(!mapping.to_string().contains("added"), "{message}");
+    }
+}

@@ -360,3 +360,123 @@ async fn conflict_after_an_unchanged_versioned_patch_maps_no_field() -> Result<(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn script_without_a_dotted_key_is_not_refused_for_a_later_field() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let mappings = json!({
+        "dynamic_templates": [{"raw": {"match": "raw", "mapping": {"type": "object", "dynamic": false}}}],
+        "properties": {"page.html": {"type": "text", "index": false}},
+    });
+    // The first case causes a second read, and the second exceeds the limit of work.
+    let cases = [
+        ("reread", 1, 2, json!({"raw": {"count": 1}})),
+        ("large", 2 << 20, 40, json!({"rank": 1})),
+    ];
+    for (index_name, html_bytes, script_count, page) in cases {
+        let body = json!({"mappings": mappings});
+        (client.send_request(Method::PUT, &format!("/{index_name}"), body)).await?;
+        let path = format!("/{index_name}/_doc/1");
+        let source = json!({"title": "x", "page": {"html": "x".repeat(html_bytes), "views": 0}});
+        client.post_json(&path, source).await?;
+        let mut body =
+            format_item("update", 1, json!({"script": "$.page.views += 1"})).repeat(script_count);
+        body += &format_item("index", 2, json!({"page": page}));
+        let statuses = send_bulk(client, index_name, &body).await?;
+        assert_eq!(
+            statuses[..script_count],
+            vec![200; script_count],
+            "{index_name}"
+        );
+        assert_eq!(
+            client.get_json(&path).await?["_source"]["page"]["views"],
+            script_count
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn script_is_refused_if_it_sees_a_key_that_an_earlier_script_has_nested_too_early()
+-> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let bulk = [
+        format_item(
+            "update",
+            1,
+            json!({"script": "$.stock = $.containsKey('offer') ? 2 : 3"}),
+        ),
+        format_item("index", 2, json!({"offer": {"price": 5}})),
+        format_item(
+            "update",
+            1,
+            json!({"script": "if ($.offer != null) { ctx.op = 'delete' }"}),
+        ),
+    ];
+    let bodies = [
+        format_item("index", 1, json!({"offer.tags": [], "stock": 1})),
+        bulk.concat(),
+    ];
+    let actual = run_bulks(&cluster.get_clients()[0], "shop", &bodies).await?;
+    assert_eq!(actual[0], json!([201, 200, 201, 429]));
+    assert_eq!(actual[1]["stock"], 3);
+    Ok(())
+}
+
+/// Panics if a bulk of `items` and a document that maps `a` has no 429, and leaves row 1 unlike single requests do.
+async fn compare_bulk_with_single_requests(items: &[String], last_items: &[String]) -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let items = [
+        items,
+        &[format_item("index", 2, json!({"a": {"y": 5}}))],
+        last_items,
+    ]
+    .concat();
+    let mut results = Vec::new();
+    for (index_name, bodies) in [("bulk", vec![items.concat()]), ("single", items)] {
+        let statuses = run_bulks(client, index_name, &bodies).await?[0].take();
+        let row = client.get_json(&format!("/{index_name}/_doc/1")).await?;
+        results.push((statuses, json!([row["_version"], row["_source"]["stock"]])));
+    }
+    let is_refused = results[0].0.as_array().unwrap().contains(&json!(429));
+    assert!(
+        is_refused || results[0] == results[1],
+        "the bulk has another result: {results:?}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bulk has another result")]
+async fn known_issue_later_field_does_not_turn_a_noop_into_an_update() {
+    let items = [
+        format_item("index", 1, json!({"a.x": null})),
+        format_item(
+            "update",
+            1,
+            json!({"script": "if ($.a == null) { ctx.op = 'noop' }"}),
+        ),
+    ];
+    compare_bulk_with_single_requests(&items, &[])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bulk has another result")]
+async fn known_issue_script_does_not_see_a_document_that_a_later_field_has_nested() {
+    let document = format_item("index", 1, json!({"a.x": [], "stock": 1}));
+    let script = format_item(
+        "update",
+        1,
+        json!({"script": "$.stock = $.a == null ? 2 : 3"}),
+    );
+    compare_bulk_with_single_requests(&[document], &[script])
+        .await
+        .unwrap();
+}
