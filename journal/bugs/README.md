@@ -136,10 +136,12 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
 - [A large bulk for several indexes got 503 on a slow link](new-bulk-of-several-indexes-unstaged.md)
 - [A script in a bulk got 400 for a new field that the prediction missed](new-bulk-script-branch-hides-field.md)
+- [A bulk's script reported `noop` where it fails alone](new-bulk-script-fails-or-skips.md)
 - [A bulk with an unmapped field saw half of another batch](new-bulk-sees-half-batch.md)
 - [Busy disks on the other nodes hid a standby's slow disk](new-busy-disks-hide-slow-standby.md)
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
+- [A scripted `_update_by_query` erased an old dotted key](new-by-query-erases-dotted-key.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
 - [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
@@ -160,6 +162,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A seal of release 0.1.0 falsely proved a loss](new-distant-version-1-seal.md)
 - [`docvalue_fields` returns the value of a field that its row has not entered](new-doc-value-of-added-field.md)
 - [Documents at the limits of size and depth failed](new-documents-at-their-limits.md)
+- [A script's dotted key also changed another member with the same object](new-dotted-key-alters-shared-object.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
@@ -187,6 +190,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A forwarded 429 or 503 had no `Retry-After`](new-forwarded-refusal-lacks-retry-after.md)
 - [Searches for frequent words timed out on a node that `dd3df4c` could serve](new-frequent-words-saturate-node.md)
 - [Pages by `from` in the default order overlap across a flush](new-from-pages-across-flush.md)
+- [Four edge cases of fuzzy matches and highlights](new-fuzzy-and-highlight-edge-cases.md)
 - [Health was briefly red while the coordinator drained](new-health-red-in-coordinator-drain.md)
 - [Hedges kept a store with a limited request rate saturated](new-hedges-saturate-store.md)
 - [`--help` printed a key in `FRESHDEX_URL`](new-help-shows-key.md)
@@ -215,6 +219,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
 - [A kill during the retry of a quarantined index reset its crash count](new-memory-retry-crash-loop.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
+- [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
 - [A change by query with `now` counts as idempotent (no bug)](new-now-counts-as-idempotent.md)
@@ -236,6 +241,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A store that is slow at random makes single nodes unhealthy](new-random-slow-store.md)
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
 - [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
+- [During an upgrade, an upsert that gets 409 for a remembered delete maps its field (open)](new-refused-upsert-maps-field-during-upgrade.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
@@ -247,6 +253,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
 - [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
 - [A returning node with many shards stalled their owners](new-returning-standby-stalls-owners.md)
+- [A small bulk of scripts stalled other indexes' reads for seconds](new-sample-of-wide-member-stalls-node.md)
 - [Pages by a large `scaled_float` skipped rows or never ended](new-scaled-single-value-pages.md)
 - [Paging by a large `scaled_float` sum never ended](new-scaled-sum-pages.md)
 - [A 17-digit `scaling_factor` changed when the catalog was read again](new-scaling-factor-changes-on-restart.md)
@@ -256,7 +263,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script in a bulk could not add the first value to an empty list or object](new-script-adds-to-empty-container.md)
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
-- [A script's result still depended on a later item of its bulk](new-script-comparison-has-gaps.md)
+- [A script's result still depended on a later item of its bulk (open for two kinds of bulk)](new-script-comparison-has-gaps.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
