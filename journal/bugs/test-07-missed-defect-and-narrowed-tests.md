@@ -13,6 +13,10 @@ when the prepares have been released. No second guard is involved.
 
 | Test | Had lost | Added |
 |---|---|---|
-| `lost_inherited_file_…` | The wait of 70 s, in which the uploaded file must not be deleted | A variant with the wait. It accepts a deletion only if no manifest names the file, and at least two seeds must reach the second loss |
+| `lost_inherited_file_…` | The wait of 70 s, in which the uploaded file must not be deleted | A variant with the wait. It first merges the parents, because a compaction may free a run's file. All four seeds must pass every check |
 | `histories.rs` | Semantics versions 1 and 2 without the repair step, which could hide their errors | A run without it. Only replacements and scripts on a row with patched text use version 3, because of a [released defect](loss-01-replacement-keeps-patched-text.md) |
 | The two bit flips in the cache | The default memory limit | Variants with it. They check the documents and not the log, since a copy in memory never sees the flip |
+
+## `ancestor-seal-deleted`
+
+The first child of a split recreates the seal that ends an epoch, which could hide this defect. `ancestors_keep_their_seals…` still catches it in both seeds, through the further seals of an epoch. It now fails if its schedule has none.

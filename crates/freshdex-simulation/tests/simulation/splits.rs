@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -314,11 +314,15 @@ fn ancestors_keep_their_seals_and_the_files_of_a_missing_manifest() {
         cluster.store.replace_object(&path, manifest);
         workload.restart_and_check().await?;
         sleep(5 * SECOND).await;
-        let remaining_seals = list_parent_objects(workload, ObjectKind::Seal);
+        // The first child recreates the seal that ends an epoch, so only a further one shows a deletion.
+        let epoch_directories =
+            BTreeSet::from_iter(seals.iter().map(|path| Path::new(path).parent()));
         ensure!(
-            !seals.is_empty() && remaining_seals.is_superset(&seals),
-            "a seal was deleted"
+            seals.len() > epoch_directories.len(),
+            "incomplete schedule: no epoch has several seals"
         );
+        let remaining_seals = list_parent_objects(workload, ObjectKind::Seal);
+        ensure!(remaining_seals.is_superset(&seals), "a seal was deleted");
         Ok(())
     });
 }
@@ -335,9 +339,15 @@ fn lost_inherited_file_is_still_stored_after_70_seconds() {
 
 /// The second loss follows the first by at least `min_duration`.
 fn check_lost_inherited_file(seed_count: u64, min_duration: Duration) {
-    let complete_seed_count = AtomicU64::new(0);
     run_splittable(seed_count, async |_, workload| {
         let cluster = &workload.cluster;
+        if !min_duration.is_zero() {
+            // A pause of merges keeps the files of a base, but a compaction of runs would make them garbage.
+            let index = workload.index.clone();
+            let gateway = cluster.choose_gateway().await;
+            let merge = gateway.call_node(|node| async move { node.force_merge(&index).await });
+            merge.await.context("the gateway was killed")??;
+        }
         set_merges_paused(workload, true).await?;
         update_settings(workload, json!({"number_of_shards": 4})).await?;
         workload.finish_splits().await?;
@@ -360,16 +370,11 @@ fn check_lost_inherited_file(seed_count: u64, min_duration: Duration) {
             "the file was not uploaded again"
         );
         sleep_until(check_time).await;
-        // A compaction of runs, which no pause of merges stops, can make the file garbage.
-        if !is_named_by_child(workload, path) {
-            return workload.restart_and_check().await;
-        }
-        complete_seed_count.fetch_add(1, Relaxed);
 
         let content = cluster
             .store
             .remove_object(path)
-            .context("the file was deleted while a manifest names it")?;
+            .context("the file was deleted after its upload")?;
         restart_without_caches(cluster);
         let error = cluster
             .wait_until_green()
@@ -383,20 +388,6 @@ fn check_lost_inherited_file(seed_count: u64, min_duration: Duration) {
         cluster.store.replace_object(path, content);
         workload.restart_and_check().await
     });
-    assert!(
-        complete_seed_count.into_inner() >= 2,
-        "incomplete schedule: the file became garbage"
-    );
-}
-
-/// `chunk_path` is that of a file of shard 0 of the first index, whose children are the shards 0 and 1.
-fn is_named_by_child(workload: &Workload, chunk_path: &str) -> bool {
-    let file_name = chunk_path.rsplit('/').nth(1).expect("a chunk has a file");
-    let objects = workload.cluster.store.list_objects();
-    objects.iter().any(|(path, content)| {
-        (path.ends_with("/0/manifest") || path.ends_with("/1/manifest"))
-            && String::from_utf8_lossy(content).contains(&format!("\"{file_name}\""))
-    })
 }
 
 #[test]
