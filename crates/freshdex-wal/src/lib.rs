@@ -19,9 +19,9 @@ pub use reader::{
     EpochContent, LogContent, list_log_objects, read_last_records, read_listed_log, read_log,
 };
 pub use repair::{
-    EpochEnds, UnreplayedSegments, count_lost_segments, create_repair_marker, find_repair_marker,
-    is_beyond_seal, is_repair_marker, list_seal_positions, list_unreplayed_segments,
-    report_unreplayed_segments, restore_seals,
+    EpochEnds, SealMonitor, UnreplayedSegments, count_lost_segments, create_repair_marker,
+    find_repair_marker, is_beyond_seal, is_repair_marker, list_seal_positions,
+    list_unreplayed_segments, report_unreplayed_segments, restore_seals,
 };
 pub use segment::{Epoch, LogPosition, is_seal_size};
 pub use store::{Store, Versioned};

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshdex_core::{Error, Result};
+use parking_lot::Mutex;
 
 use crate::fencing::create_seal;
 use crate::reader::{list_log_objects, parse_segments, remove_late_objects};
@@ -184,6 +185,47 @@ async fn is_concurrent_with_seal(
             segment_time <= seal_time + MAX_SEAL_RACE_DURATION
                 && seal_time <= segment_time + MAX_RACING_PUT_AGE
         })
+}
+
+/// An owner's record of the seals that have outlasted every racing PUT. A segment that replaces one was put back,
+/// whatever its modification time.
+#[derive(Default)]
+pub struct SealMonitor {
+    confirmed_paths: Mutex<BTreeSet<String>>,
+}
+
+impl SealMonitor {
+    /// Records the seals among `objects`. All were at least `min_seal_age` old when that listing started.
+    pub fn confirm_seals(
+        &self,
+        directory: &str,
+        objects: &[(String, u64)],
+        recorded_ends: &EpochEnds,
+        min_seal_age: Duration,
+    ) {
+        if min_seal_age <= MAX_SEAL_RACE_DURATION {
+            return;
+        }
+        let sizes = parse_segments(objects, LogPosition::START);
+        let paths = list_seal_positions(recorded_ends)
+            .filter(|position| sizes.get(position).copied().is_some_and(is_seal_size))
+            .map(|position| position.to_path(directory));
+        self.confirmed_paths.lock().extend(paths);
+    }
+
+    /// Moves each aborted path of `segments` that has replaced a confirmed seal to the restored ones. Its object is
+    /// written again unchanged, so that its modification time gives later owners and `inspect` the same result.
+    pub async fn mark_restored_segments(&self, store: &Store, segments: &mut UnreplayedSegments) {
+        let paths = &segments.aborted_paths & &*self.confirmed_paths.lock();
+        for path in paths {
+            if let Some(object) = store.get_object(&path, 0).await {
+                // After a conflict the segment is gone, and the next listing shows that.
+                (store.put_object_if(&path, object.value, Some(&object.version))).await;
+            }
+            segments.aborted_paths.remove(&path);
+            segments.restored_paths.insert(path);
+        }
+    }
 }
 
 /// Fails unless `paths`, which are [`UnreplayedSegments::restored_paths`], is empty.

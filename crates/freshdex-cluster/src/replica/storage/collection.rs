@@ -11,7 +11,7 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_shard::FileReference;
 use freshdex_wal::{
-    Epoch, EpochEnds, LogPosition, Store, UnreplayedSegments, list_obsolete_segments,
+    Epoch, EpochEnds, LogPosition, SealMonitor, UnreplayedSegments, list_obsolete_segments,
     list_unreplayed_segments, report_unreplayed_segments, restore_seals,
 };
 use parking_lot::Mutex;
@@ -59,6 +59,14 @@ enum CollectionOutcome {
     Fenced,
 }
 
+/// What an owner remembers between its checks of logs.
+struct LogCheckState {
+    /// All seals that the owner checks were created before this.
+    start_time: Time,
+    seal_monitor: SealMonitor,
+    logged_paths: Mutex<BTreeSet<String>>,
+}
+
 /// Runs on the owner.
 pub(super) async fn collect_garbage_forever(
     events: &EventSender,
@@ -70,7 +78,11 @@ pub(super) async fn collect_garbage_forever(
     let mut collected_progress = None;
     let mut idle_collection_time = Time::ZERO;
     let mut reserved_time = None;
-    let logged_paths = Mutex::default();
+    let check_state = LogCheckState {
+        start_time: runtime.get_time(),
+        seal_monitor: SealMonitor::default(),
+        logged_paths: Mutex::default(),
+    };
     loop {
         let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
         while runtime.get_time() < collection_time {
@@ -95,7 +107,7 @@ pub(super) async fn collect_garbage_forever(
         reserved_time = None;
         match events
             .retry_operation(|| {
-                collect_garbage(&events.host, storage, jobs, epoch_ends, &logged_paths)
+                collect_garbage(&events.host, storage, jobs, epoch_ends, &check_state)
             })
             .await
         {
@@ -133,15 +145,19 @@ fn reserve_idle_collection(host: &ReplicaHost, now: Time) -> Time {
 
 /// Returns the objects of the log in `directory`, and the segments among them that must be kept.
 async fn check_log(
-    store: &Store,
+    host: &ReplicaHost,
     directory: &str,
     epoch_ends: &EpochEnds,
-    logged_paths: &Mutex<BTreeSet<String>>,
+    state: &LogCheckState,
 ) -> Result<(Vec<(String, u64)>, UnreplayedSegments)> {
+    let (store, monitor) = (&host.transfer_store, &state.seal_monitor);
+    let min_seal_age = host.runtime.get_elapsed(state.start_time);
     let objects = store.list_objects(directory).await;
-    let unreplayed = list_unreplayed_segments(store, directory, &objects, epoch_ends).await?;
+    monitor.confirm_seals(directory, &objects, epoch_ends, min_seal_age);
+    let mut unreplayed = list_unreplayed_segments(store, directory, &objects, epoch_ends).await?;
+    monitor.mark_restored_segments(store, &mut unreplayed).await;
     for path in &unreplayed.aborted_paths {
-        if logged_paths.lock().insert(path.clone()) {
+        if state.logged_paths.lock().insert(path.clone()) {
             tracing::warn!(
                 path,
                 "WAL segment has overwritten a new seal, and is kept and not replayed; if you have put it back, send its writes again"
@@ -158,7 +174,7 @@ async fn collect_garbage(
     storage: &ReplicaStorage,
     jobs: &Mutex<JobNumbers>,
     epoch_ends: &EpochEnds,
-    logged_paths: &Mutex<BTreeSet<String>>,
+    check_state: &LogCheckState,
 ) -> Result<CollectionOutcome> {
     let store = &host.transfer_store;
     let files = &storage.files;
@@ -180,7 +196,7 @@ async fn collect_garbage(
     let mut chunks = files.list_stored_chunks(storage.key).await;
     let wal_directory = storage.key.to_wal_directory();
     let (log_objects, unreplayed) =
-        check_log(store, &wal_directory, epoch_ends, logged_paths).await?;
+        check_log(host, &wal_directory, epoch_ends, check_state).await?;
     let unreplayed_paths = &unreplayed.restored_paths | &unreplayed.aborted_paths;
     let is_in_replayed_range =
         |path: &String| LogPosition::parse_path(path) >= Some(manifest.replay_point);
@@ -201,7 +217,7 @@ async fn collect_garbage(
     }
     let mut ancestor_logs = Vec::new();
     for (directory, ends) in manifest.list_ancestor_logs() {
-        let (objects, segments) = check_log(store, &directory, ends, logged_paths).await?;
+        let (objects, segments) = check_log(host, &directory, ends, check_state).await?;
         ancestor_logs.push((directory, ends, objects, segments));
     }
 

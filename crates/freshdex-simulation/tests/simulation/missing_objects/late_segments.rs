@@ -110,6 +110,72 @@ fn segment_that_is_put_back_with_its_original_time_is_reported() {
     });
 }
 
+/// The takeover follows the write at once, so the segment's original time is like that of an aborted PUT.
+#[test]
+fn recent_segment_that_is_undeleted_is_reported_also_after_a_restart() {
+    run_with_shards(4, 1, async |fixture| {
+        let store = &fixture.workload.cluster.store;
+        let late_segments = fixture.seal_without_last_segment().await?;
+        let scenario = async {
+            if fixture.seed % 2 == 1 {
+                fixture.split_index(2).await?;
+            }
+            sleep(25 * SECOND).await;
+            for (path, content) in &late_segments {
+                store.restore_old_version(path, content.clone());
+            }
+            sleep(40 * SECOND).await;
+            fixture.check_red_reason(RESTORED_REASON).await?;
+            fixture.stop_nodes().await;
+            fixture.start_nodes();
+            sleep(40 * SECOND).await;
+            fixture.check_red_reason(RESTORED_REASON).await?;
+            fixture.check_objects_are_stored(&late_segments)?;
+            fixture.remove_objects(&late_segments);
+            sleep(5 * SECOND).await;
+            fixture.workload.cluster.wait_until_green().await.map(drop)
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// The owner has listed the seal once, but during the period in which a PUT can still race with it.
+#[test]
+fn aborted_put_that_lands_after_the_first_collection_needs_no_repair() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(3 * SECOND).await;
+        fixture.put_objects(late_segments.clone());
+        sleep(60 * SECOND).await;
+        fixture.workload.cluster.wait_until_green().await?;
+        fixture.check_objects_are_stored(&late_segments)
+    });
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a segment that is undeleted without an owner is only logged"
+)]
+fn known_issue_recent_segment_that_is_undeleted_without_an_owner_is_only_logged() {
+    run_with_shards(1, 1, async |fixture| {
+        let store = &fixture.workload.cluster.store;
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(25 * SECOND).await;
+        fixture.stop_nodes().await;
+        for (path, content) in late_segments {
+            store.restore_old_version(&path, content);
+        }
+        fixture.start_nodes();
+        sleep(40 * SECOND).await;
+        let report = fixture.check_red_reason(RESTORED_REASON).await;
+        ensure!(
+            report.is_ok(),
+            "known issue: a segment that is undeleted without an owner is only logged"
+        );
+        Ok(())
+    });
+}
+
 /// The store then holds what `aborted_put_that_overwrites_a_seal_needs_no_repair` requires to be green.
 #[test]
 #[should_panic(expected = "known issue: a segment that returns just after the seal is only logged")]
