@@ -1,4 +1,4 @@
-# A kill during the retry of a quarantined index reset its crash count
+# A kill during the retry of a quarantined index reset its crash count (open)
 
 **Found by** the nodes tester, as a regression of [the retry](new-unenforced-memory-limit.md). With a watchdog above `--memory-mib` and a second index that kept the heap between the two, the node was killed three times every 30 s without end.
 
@@ -6,10 +6,12 @@
 
 **Fix.** The start of a retry restarts those 5 s.
 
-**Second fix.** A kill later in the retry still reset the count. A longer period would let any third kill in it quarantine a working index. But a watchdog kills at the same
-heap each time, and the mark has the heap of the last kill. So the 5 s also restart while the heap first grows through the last 1/16 of that size, however late.
+**Open.** A kill later in that retry still resets the count. A longer period was not tried: in it, a third ordinary kill would quarantine a working index permanently. A `--memory-mib` equal to the watchdog's limit avoids the case.
 
-**Tests.** `kill_during_the_retry_counts_although_another_index_exceeds_the_limit` failed before each fix; its longer delay was the expected failure.
-`late_kill_during_the_retry_counts_only_as_the_heap_reaches_the_size_of_the_last_kill` covers a slow open. Both use synthetic samples; the second fix was not run under a real watchdog.
+**Undone attempt.** The 5 s also restarted while the heap first grew through the last 1/16 of its size at the previous kill. The paging tester showed that it was
+[worse than the bug](new-late-kill-quarantines-index.md), and that it did not end the loop under a watchdog that polls every second. That one kills a fast open at a larger
+heap than a slow retry (793 and 439 MiB for a limit of 400), so the retry never reached that range.
 
-**Cost.** A third ordinary kill in either period now counts also on a node whose heap was above the option already.
+**Tests.** `kill_during_the_retry_counts_although_another_index_exceeds_the_limit` failed before. `known_issue_late_kill_during_the_retry_resets_the_crash_count` shows the remainder.
+
+**Cost.** A third ordinary kill in those 5 s now counts also on a node whose heap was above the option already.

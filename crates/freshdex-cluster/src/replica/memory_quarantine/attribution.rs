@@ -1,7 +1,6 @@
 //! Decides from samples of a node's memory which index, if any, is exhausting it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,8 +32,6 @@ struct IndexGrowth {
     last_growth_time: Time,
     /// When its jobs last held allocations or grew the heap.
     last_active_time: Time,
-    /// During a retry: the heap sizes near that of the last kill which the heap has not reached yet.
-    unreached_bytes: Range<f64>,
 }
 
 /// How the heap has related to one [`MemoryLimit`].
@@ -89,7 +86,6 @@ impl GrowthAttribution {
             share: 0.0,
             last_growth_time: Time::ZERO,
             last_active_time: Time::ZERO,
-            unreached_bytes: Range::default(),
         };
         self.indexes.insert(index_id, growth);
     }
@@ -98,18 +94,8 @@ impl GrowthAttribution {
         self.indexes.remove(&index_id);
     }
 
-    /// The last process was killed at a heap of `killed_bytes`. A watchdog would kill this one at that size too, however
-    /// long the heap takes to reach it.
-    pub fn start_retry(&mut self, index_id: IndexId, now: Time, killed_bytes: u64) {
-        self.restart_survival_timeout(now);
-        if let Some(index) = self.indexes.get_mut(&index_id) {
-            let killed_bytes = killed_bytes as f64;
-            index.unreached_bytes = killed_bytes * (1.0 - MIN_FREE_FRACTION)..killed_bytes;
-        }
-    }
-
     /// Lets a limit that the heap has long exceeded explain a kill again.
-    fn restart_survival_timeout(&mut self, now: Time) {
+    pub fn restart_survival_timeout(&mut self, now: Time) {
         for history in &mut self.histories {
             history.last_free_time = Some(now);
         }
@@ -126,19 +112,6 @@ impl GrowthAttribution {
         let previous_bytes = self.previous_heap_bytes.replace(usage.heap_bytes);
         let growth_bytes = previous_bytes.map_or(0, |bytes| usage.heap_bytes.saturating_sub(bytes));
         self.attribute_growth(now, growth_bytes as f64, total_bytes * WINDOW_FRACTION);
-        let mut approaches_kill = false;
-        for IndexGrowth {
-            unreached_bytes, ..
-        } in self.indexes.values_mut()
-        {
-            if !unreached_bytes.is_empty() && heap_bytes > unreached_bytes.start {
-                unreached_bytes.start = heap_bytes;
-                approaches_kill = true;
-            }
-        }
-        if approaches_kill {
-            self.restart_survival_timeout(now);
-        }
         for (limit, history) in LIMITS.into_iter().zip(&mut self.histories) {
             history.record_sample(now, heap_bytes, usage.get_total_bytes(limit) as f64);
         }

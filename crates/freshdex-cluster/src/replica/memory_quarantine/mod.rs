@@ -48,7 +48,7 @@ const MAX_GROWTH_BYTES_PER_MILLISECOND: u64 = 8 << 20;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the size of `limit` in bytes, or of the heap if that is larger, with a flag for its kind.
+/// Returns the size of `limit` in bytes, with a flag for its kind.
 fn encode_mark(usage: MemoryUsage, limit: MemoryLimit) -> u64 {
     let total_bytes = usage.get_total_bytes(limit) & !CONFIGURED_LIMIT_FLAG;
     match limit {
@@ -107,16 +107,9 @@ impl MemoryMarker {
         }
     }
 
-    fn start_due_retry(
-        &mut self,
-        index_id: IndexId,
-        now: Time,
-        attribution: &mut GrowthAttribution,
-    ) {
+    fn start_due_retry(&mut self, now: Time, attribution: &mut GrowthAttribution) {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
-            let (killed_bytes, _) =
-                decode_mark(self.words.get_words()[INSUFFICIENT_BYTES].load(SeqCst));
-            attribution.start_retry(index_id, now, killed_bytes);
+            attribution.restart_survival_timeout(now);
             self.store_word(CRASH_COUNT, RETRY_CRASH_COUNT);
             self.expiry_time = Some(now + CRASH_RETENTION);
             self.is_quarantined = false;
@@ -236,7 +229,7 @@ impl MemoryQuarantine {
     fn find_account(&self, index_id: IndexId, now: Time) -> Option<Result<Arc<AllocationAccount>>> {
         let state = &mut *self.state.lock();
         let marker = state.markers.get_mut(&index_id)?;
-        marker.start_due_retry(index_id, now, &mut state.attribution);
+        marker.start_due_retry(now, &mut state.attribution);
         Some(match marker.is_quarantined {
             false => Ok(marker.account.clone()),
             true if marker.retry_time.is_some() => Err(Error::internal(format!(
