@@ -10,10 +10,9 @@ import socket
 import time
 import unittest
 from pathlib import Path
-from unittest import mock
 from urllib.parse import urlsplit
 
-from opensearchpy import ConflictError, NotFoundError, OpenSearch, Search, UpdateByQuery, helpers
+from opensearchpy import NotFoundError, OpenSearch, Search, UpdateByQuery, helpers
 
 from servers import REPOSITORY_ROOT, Json, run_freshdex
 
@@ -149,19 +148,6 @@ class PipelineTest(unittest.TestCase):
                 self.assertEqual(len({hit["_id"] for hit in itertools.chain([first_hit], scan)}), ROW_COUNT)
             except NotFoundError as error:
                 self.assertEqual(error.error, "search_context_missing_exception")
-
-    def test_scan_fails_if_its_retry_has_skipped_the_last_page(self) -> None:
-        self.load_rows()
-
-        def repeat_on_another_node(**arguments: Json) -> Json:
-            self.node_clients[1].scroll(**arguments)
-            return self.node_clients[2].scroll(**arguments)
-
-        # The repetition uses an open connection, so no node sees a reconnect.
-        self.node_clients[2].info()
-        with mock.patch.object(self.client, "scroll", repeat_on_another_node):
-            self.assertRaises(ConflictError, list, helpers.scan(self.client, index=INDEX_NAME, size=ROW_COUNT - 1))
-        self.wait_until_snapshots_are_released()
 
     def test_scroll_fails_after_a_page_for_its_first_id_could_not_be_sent(self) -> None:
         # A page is larger than the socket buffers.

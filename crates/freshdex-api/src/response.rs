@@ -24,6 +24,8 @@ pub struct Response {
     pub is_reserved: bool,
     /// The scroll of a page that a repetition of the request would skip, so that a 429 must not replace it.
     pub advanced_scroll_id: Option<ContextId>,
+    /// Whether the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
+    pub has_scroll_hits: bool,
 }
 
 pub fn create_response(
@@ -38,6 +40,7 @@ pub fn create_response(
         body: body.into(),
         is_reserved: false,
         advanced_scroll_id: None,
+        has_scroll_hits: false,
     }
 }
 

@@ -209,7 +209,7 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let response = result.unwrap_or_else(|error| error.to_response());
-            let scroll_id = (response.advanced_scroll_id).filter(|_| response.status.is_success());
+            let scroll_id = (response.advanced_scroll_id).filter(|_| response.has_scroll_hits);
             let outcome = self
                 .wait_for_client(
                     pin!(connection.send_response(response, is_last)),

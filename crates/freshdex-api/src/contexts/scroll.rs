@@ -2,8 +2,7 @@
 //!
 //! OpenSearch's id never changes, and some clients keep sending the first one. That id therefore always means the next
 //! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. If that was the
-//! last page, no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection,
-//! or that it clears the scroll with the id of the empty page.
+//! last page, no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
 
 use std::fmt;
 use std::time::{Duration, Instant};
@@ -24,10 +23,6 @@ use crate::handlers::write_search_response;
 use crate::response::Response;
 use crate::search::{ResponseFormat, Search};
 
-/// In the id of the empty page that a repeated first id gets after the second page. A client that keeps the first id never
-/// sends it, and any other client has lost the second page.
-const SKIPPED_PAGE_NUMBER: u64 = u64::MAX;
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ScrollId {
     pub context_id: ContextId,
@@ -46,10 +41,6 @@ impl ScrollId {
 
     pub fn is_first(self) -> bool {
         self.page_number == 1
-    }
-
-    pub fn indicates_skipped_page(self) -> bool {
-        self.page_number == SKIPPED_PAGE_NUMBER
     }
 }
 
@@ -86,8 +77,6 @@ pub struct ScrollContext {
     page_number: u64,
     /// The size of that page, once it was returned.
     returned_hit_count: Option<usize>,
-    /// The last returned page with hits.
-    nonempty_page_number: u64,
     has_repeated_first_id: bool,
     /// The latest one.
     first_id_request: Option<FirstIdRequest>,
@@ -120,7 +109,6 @@ impl ScrollContext {
             summary,
             page_number: 0,
             returned_hit_count: None,
-            nonempty_page_number: 0,
             has_repeated_first_id: false,
             first_id_request: None,
             has_reconnected: false,
@@ -218,13 +206,8 @@ impl ScrollContext {
             None,
         )
         .await?;
-        let may_have_skipped_page =
-            hit_count == 0 && self.has_repeated_first_id && self.nonempty_page_number == 1;
         let next_id = ScrollId {
-            page_number: match may_have_skipped_page {
-                true => SKIPPED_PAGE_NUMBER,
-                false => self.page_number + 1,
-            },
+            page_number: self.page_number + 1,
             ..request.id
         };
         output
@@ -234,9 +217,6 @@ impl ScrollContext {
         let mut response = output.into_response(StatusCode::OK);
         reserve_response(&api.response_budget, &mut response)?;
         self.returned_hit_count = Some(hit_count);
-        if hit_count > 0 {
-            self.nonempty_page_number = self.page_number;
-        }
         Ok(response)
     }
 }

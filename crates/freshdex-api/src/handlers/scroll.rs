@@ -135,6 +135,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         }
         result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
+            has_scroll_hits: result.as_ref().is_ok_and(has_hits),
             ..result?
         }),
     }
@@ -241,12 +242,20 @@ fn is_later_page(response: &Response, id: ScrollId) -> bool {
             .ends_with(format!("\"{next_id}\"}}").as_bytes())
 }
 
+/// Returns whether `response` is a page with hits. After the first page, only `_scroll_id` follows the array of hits.
+fn has_hits(response: &Response) -> bool {
+    // A scroll id contains no bracket.
+    let array_end = response.body.iter().rposition(|&byte| byte == b']');
+    response.status == StatusCode::OK
+        && array_end.is_some_and(|end| !response.body[..end].ends_with(b"["))
+}
+
 /// Returns the ids in the member `name`: an array, or a comma-separated list. `None` is `_all`.
-fn list_ids<T>(
+fn list_ids(
     request: &Request<'_>,
     name: &str,
-    parse_text: fn(&str) -> Option<T>,
-) -> Result<Vec<Option<T>>, ApiError> {
+    parse_text: fn(&str) -> Option<ContextId>,
+) -> Result<Vec<Option<ContextId>>, ApiError> {
     if request.route.endpoint == Endpoint::CloseAllPointsInTime {
         return Ok(vec![None]);
     }
@@ -273,25 +282,12 @@ fn list_ids<T>(
 }
 
 pub async fn close_scrolls(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let ids = list_ids(request, "scroll_id", ScrollId::parse_text)?;
+    let parse_text = |text: &str| Some(ScrollId::parse_text(text)?.context_id);
     let mut freed_count = 0;
-    for id in &ids {
-        let id = id.map(|id| id.context_id);
+    for id in list_ids(request, "scroll_id", parse_text)? {
         freed_count += call_all_processes(request.api, id, Call::CloseScrolls(id))
             .await?
             .len();
-    }
-    // The scroll helpers ignore a 404 of this request.
-    if let Some(id) = ids.iter().flatten().find(|id| id.indicates_skipped_page()) {
-        let reason = format!(
-            "scroll [{id}] is cleared, but its first id was sent again after it had returned the last page; \
-             if that response was lost, its hits are missing, so open the scroll again"
-        );
-        return Err(ApiError::new(
-            StatusCode::CONFLICT,
-            "illegal_state_exception",
-            reason,
-        ));
     }
     let mut response = create_json_response(&json!({"succeeded": true, "num_freed": freed_count}));
     if freed_count == 0 {

@@ -70,7 +70,7 @@ pub struct Connection {
     step_count: u8,
     /// Whether a response has been sent.
     pub is_reused: bool,
-    /// Whether a part of the last response has not been written to the stream.
+    /// Whether a part of the last response has not been written to the socket.
     pub has_unsent_response: bool,
     traffic: Traffic,
     /// Set when the input ends during [`Self::run_watched`].
@@ -347,13 +347,13 @@ impl Connection {
                     .await?
             }
         }
+        // A TLS stream buffers the end of the response.
+        self.stream.flush().await?;
         self.has_unsent_response = false;
-        if is_reusable {
-            self.stream.flush().await
-        } else {
-            self.stream.shutdown().await
+        if !is_reusable {
+            self.stream.shutdown().await?;
         }
-        .map(|()| is_reusable)
+        Ok(is_reusable)
     }
 }
 
@@ -416,4 +416,61 @@ fn write_head(output: &mut Vec<u8>, response: &Response, is_reusable: bool) {
     ]);
     write_integer(output, response.body.len() as u64);
     output.extend_from_slice(b"\r\n\r\n");
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::net::TcpListener;
+    use tokio_rustls::rustls::pki_types::PrivateKeyDer;
+    use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+    use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+
+    use super::*;
+    use crate::response::create_json_response;
+
+    async fn open_tls_connection() -> (Connection, client::TlsStream<TcpStream>) {
+        let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let key = PrivateKeyDer::Pkcs8(certified.signing_key.serialize_der().into());
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+        let server_config = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![certified.cert.der().clone()], key)
+            .unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certified.cert.der().clone()).unwrap();
+        let client_config = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client_socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let (server_socket, _) = listener.accept().await.unwrap();
+        let (server_stream, client_stream) = tokio::join!(
+            TlsAcceptor::from(Arc::new(server_config)).accept(server_socket),
+            TlsConnector::from(Arc::new(client_config))
+                .connect("localhost".try_into().unwrap(), client_socket.unwrap())
+        );
+        let stream = Stream::Right(Box::new(server_stream.unwrap()));
+        (Connection::new(stream), client_stream.unwrap())
+    }
+
+    #[tokio::test]
+    async fn response_in_the_tls_buffer_counts_as_unsent() {
+        let (mut connection, _client_stream) = open_tls_connection().await;
+        connection.is_keep_alive = true;
+        // The client reads nothing. Each response fits in the TLS buffer, so only its flush can block.
+        let body = "x".repeat(8 << 10).into();
+        loop {
+            let send = connection.send_response(create_json_response(&body), false);
+            let Some(result) = tokio::task::unconstrained(send).now_or_never() else {
+                break;
+            };
+            assert!(result.unwrap() && !connection.has_unsent_response);
+        }
+        assert!(connection.has_unsent_response);
+    }
 }
