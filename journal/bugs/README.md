@@ -207,6 +207,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
 - [Concurrent searches with 10,000 hits exceeded the node's memory](new-large-size-exceeds-memory.md)
 - [An idle node refused concurrent searches with `size: 10000` and one hit each](new-large-size-refuses-searches.md)
+- [An ordinary kill long after a successful retry quarantined an index](new-late-kill-quarantines-index.md)
 - [A segment that replaces a seal is replayed by a takeover before the next flush](new-late-segment-before-flush.md)
 - [Deleting segments that had replaced a seal left the log without one](new-late-segments-erase-seal.md)
 - [An update that needed its row only in a later parse mapped its unused `doc`](new-later-parse-lacks-row.md)
@@ -217,7 +218,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Enabling a template's nested field counted its properties twice](new-marker-becomes-fields.md)
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
-- [A kill during the retry of a quarantined index reset its crash count](new-memory-retry-crash-loop.md)
+- [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
@@ -318,6 +319,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
 - [A template that was created during an upgrade made the older nodes refuse writes](new-template-during-upgrade.md)
 - [`1e999` in a template's `_meta` made `GET /_template` a 500](new-template-with-huge-number.md)
+- [A scroll page whose end stayed in the TLS buffer was skipped](new-tls-unflushed-page-skipped.md)
 - [Import and export needed gigabytes for repeated or absent values](new-transfer-memory.md)
 - [Truncating an open cache file ended the node with SIGBUS](new-truncated-cache-file.md)
 - [A file that was truncated while a shard loaded aborted the node](new-truncation-during-open-aborts.md)
@@ -327,6 +329,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
 - [An unused branch mapped a field of an object that its bulk added](new-unread-row-maps-unused-branch.md)
 - [An unreadable manifest confirmed a segment that had overwritten its seal](new-unreadable-manifest-confirms-segment.md)
+- [An empty page that could not be sent ended its scroll](new-unsent-empty-page-ends-scroll.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
 - [An unused upsert mapped fields in a bulk of very large rows](new-unused-upsert-of-large-rows.md)
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
