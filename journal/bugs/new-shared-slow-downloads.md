@@ -1,25 +1,17 @@
-# Equally slow downloads made a standby unhealthy
+# Equally slow downloads made a standby unhealthy (open)
 
-**Found** from a fixer's untried lead. With a delay of 3 s on every node's downloads, 4 of 4 simulated seeds had a diagnosis. It was not tried on real processes.
+**Found** from a fixer's untried lead. With a delay of 3 s on every node's downloads, 4 of 4 simulated seeds had a diagnosis. Real processes show it too.
 
 **Cause.** Only a standby downloads flushed files, so it has a backlog while its owner has none. The rule for download lag took that for a fault of the standby.
 
-**Attempt, undone.** A standby with a backlog had a peer repeat a read that was 0.75 s overdue, and its pressure was no symptom if that one was as late. The failover tester then stopped all writes of an index, with
+**First attempt, undone.** A standby with a backlog had a peer repeat a read that was 0.75 s overdue, and its pressure was no symptom if that one was as late. The failover tester then stopped all writes of an index, with
 green health: its standby could not download at all, while the peers needed 1.2 s. That is worse than the wrong diagnosis.
 
-**Fix.** The standby times the peer's read (`replica/download_comparison.rs`). Its pressure is no symptom only while that read took 0.75-10 s, and its own oldest read is at most 3 times as old and 3 s older.
-A read beyond that bound ends the exemption for 10 s. So does a peer that does not answer in 10 s, so a store that serves no downloads still leads to a diagnosis, which lets writes continue.
+**Second attempt, undone.** The standby timed the peer's read, and its pressure was no symptom while that took 0.75-10 s and its own oldest read was at most 3 times as old and 3 s older.
+The standby stayed healthy, so its backlog kept refusing the index's writes. With a delay of 8 s, the failover tester had about 400 writes acknowledged and 36 refused, in stops of over 8 s, against 601 and 0 before.
+The wrong diagnosis costs one failover of under 1 s. A fix has to remove the standby's admission pressure as well.
 
-**Tests.** `equally_slow_downloads_make_no_standby_unhealthy` failed before, and covers 2, 3 and 5 nodes. `standby_whose_downloads_fail_or_are_far_slower_is_unhealthy_beside_slow_peers` and
-`test_writes_continue_if_only_the_standby_cannot_download_from_a_slow_store` cover the regression of the first attempt.
+**Tests.** `known_issue_equally_slow_downloads_make_a_standby_unhealthy`. The first attempt's regression is covered by `test_writes_continue_if_only_the_standby_cannot_download_from_a_slow_store` and
+`standby_whose_downloads_fail_or_are_far_slower_is_unhealthy_beside_slow_peers`, and the second's by `equally_slow_downloads_refuse_writes_only_briefly`.
+Its writes failed in over 25 of 40 seconds with the second attempt, and do in at most 5 without it.
 `standby_with_the_only_slow_downloads_is_unhealthy` delays by 8 s: with 3 s, 5 of 16 seeds have no diagnosis.
-
-**Cost.** A standby that stays healthy delays writes with its backlog. The table has the mean of 8 simulated seeds, with a fault of 40 s and memtables of 8 KiB.
-
-| Downloads | Acknowledged and refused writes before | After |
-|---|---|---|
-| All take 3 s longer | 976 and 9 | 842 and 23 |
-| The standby's fail, and the others take 2 s longer | 1,001 and 6 | 966 and 15 |
-| The standby's fail, and the others take 8 s longer | 1,011 and 6 | 863 and 43 |
-
-Such a standby makes a peer download one chunk at most every 2 s. The comparison needs cluster version 3.

@@ -93,7 +93,7 @@ pub(crate) enum ReplicaState {
     UploadsStalled,
     /// Like [`Self::Open`], for a standby that applies batches most of the time. From cluster version 3.
     Saturated,
-    /// Like [`Self::Saturated`], for a standby with a backlog whose disk or downloads are as slow as its peers'. From cluster version 3.
+    /// Like [`Self::Saturated`], for a standby with a backlog whose disk is as slow as its peers'. From cluster version 3.
     SharedDiskSlowness,
 }
 

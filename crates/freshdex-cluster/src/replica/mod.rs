@@ -3,7 +3,6 @@
 mod cache_cleanup;
 pub(crate) mod disk_comparison;
 pub(crate) mod doc_value_request;
-mod download_comparison;
 mod engine;
 pub(crate) mod export;
 mod host;

@@ -8,7 +8,6 @@ use freshdex_runtime::Time;
 
 use super::ReplicaHost;
 use super::disk_comparison::DiskComparison;
-use super::download_comparison::DownloadComparison;
 use super::store_comparison::{StoreClient, StoreComparison};
 use crate::catalog::INDEXES_DIRECTORY;
 
@@ -35,7 +34,6 @@ pub(super) struct StallMonitor {
     /// For the owners without and with a backlog.
     upload_comparisons: [StoreComparison; 2],
     pub disk_comparison: DiskComparison,
-    pub download_comparison: DownloadComparison,
     last_store_fault_time: Time,
     /// Until then, an owner with a backlog stays stalled, although its slow upload has ended.
     slow_upload_expiry_time: Time,
@@ -82,13 +80,10 @@ impl ReplicaHost {
         is_slow || is_still_slow
     }
 
-    /// Returns whether this node's cache disk or its downloads are slow, and those of its peers are too. False before
-    /// cluster version 3.
+    /// Returns whether this node's cache disk is slow, and those of its peers are too. False before cluster version 3.
     pub(super) fn poll_shared_disk_slowness(self: &Arc<Self>) -> bool {
-        let (monitor, now) = (&mut *self.stall_monitor.lock(), self.runtime.get_time());
-        let has_slow_downloads = monitor.download_comparison.poll_shared_slowness(self, now);
-        monitor.disk_comparison.poll_shared_slowness(self, now)
-            || (has_slow_downloads && !monitor.disk_comparison.poll_comparison(self, now))
+        let comparison = &mut self.stall_monitor.lock().disk_comparison;
+        comparison.poll_shared_slowness(self, self.runtime.get_time())
     }
 
     /// Returns why work that began at `start_time` is stalled, if it is.

@@ -51,9 +51,9 @@ pub(super) enum StoreClient {
 /// To any node: sends `copy_count` requests like `descriptor` at once, and replies when the store has answered all.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreProbeRequest {
-    pub(super) client: StoreClient,
-    pub(super) descriptor: RequestDescriptor,
-    pub(super) copy_count: usize,
+    client: StoreClient,
+    descriptor: RequestDescriptor,
+    copy_count: usize,
 }
 
 /// Returns where a probe may write in the shard that has an object at `path`.
