@@ -10,7 +10,7 @@ and no other standby was added, because the draining one counted as a healthy re
 
 - Once an unhealthy owner's takeover has lasted 1 s, a draining standby no longer keeps the shard from being copied to another node. This also holds during an upgrade.
   Without that second, the drain did not finish in `drain_does_not_wait_for_a_straggler_to_recover`.
-- An unhealthy owner counts as blocked once its takeover has lasted 1 s and one of its PUTs 2 s, if a draining standby is open and its PUTs are prompt (`is_handover_stalled`).
+- An unhealthy owner counts as blocked once its takeover has lasted 1 s and one of its PUTs 2 s, if a draining standby is open and its PUTs are prompt, which needed [a correction](new-slow-store-blocks-drain.md).
   That standby takes writes again, and the owner's exclusion keeps it from handing the shard back.
 - The probe that precedes another handover to an excluded node includes a PUT.
 
@@ -21,3 +21,5 @@ Now the last such request starts 2.0-4.4 s after the drain. `test_drain_target_t
 
 **Cost.** Without a third node, the drain lasts until the fault ends or `--drain-timeout`, also if the target's PUTs only take over 2 s. It retries after 30 s, 60 s and so on, and each retry pauses writes for about 2.5 s.
 If only the target's WAL PUTs fail, the probe succeeds, and the retries begin after 3 s.
+
+In a cluster of two, the target [keeps the shards that it already owned](new-unwritable-owner-beside-draining-node.md).

@@ -39,6 +39,9 @@ const RETAINED_PERIOD_COUNT: u32 = 4;
 /// An unhealthy successor of a draining node counts as blocked once one of its PUTs has been unanswered for this long.
 const SUCCESSOR_PUT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A draining node takes no shard back from a slow successor once one of its own PUTs has been unanswered for this long.
+const DRAINING_NODE_PUT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The blocked takeovers of one shard since it last had an active owner.
 #[derive(Default)]
 pub(super) struct BlockedTakeovers {
@@ -89,6 +92,11 @@ pub(super) struct Exclusions {
     eviction_times: [BTreeMap<NodeId, Time>; 2],
     /// The members that are not draining.
     staying_nodes: Vec<NodeId>,
+    /// Per stalled handover, the probe of its draining standby, which has no PUTs below `indexes/` to compare. `None`
+    /// once it has succeeded.
+    standby_probes: BTreeMap<(ShardKey, NodeId), Option<StoreTask<()>>>,
+    /// Those that have exceeded [`DRAINING_NODE_PUT_TIMEOUT`]. Their probes can be prompt although their WAL PUTs are not.
+    slow_draining_nodes: BTreeSet<NodeId>,
 }
 
 impl Exclusions {
@@ -189,32 +197,38 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether the PUTs of an unhealthy owner stall its takeover, while a draining standby could take writes.
+    /// Returns a draining standby that may write faster than an unhealthy owner whose PUTs stall its takeover.
     /// Unless that owner counts as blocked, the standby does not replace it, or hands the shard back at once.
-    fn is_handover_stalled(&self, now: Time, shard: &ShardProgress, placement: &Placement) -> bool {
-        let get_severity = |node_id| self.health.get_summary().get_severity(node_id);
+    fn find_standby_of_stalled_handover(
+        &self,
+        now: Time,
+        shard: &ShardProgress,
+        placement: &Placement,
+    ) -> Option<NodeId> {
+        let health = self.health.get_summary();
         let find_put_age = |node_id| {
             let observation = self.membership.find_observation(now, node_id)?;
-            (get_severity(node_id) < Severity::WithoutStore)
+            (health.get_severity(node_id) < Severity::WithoutStore)
                 .then(|| observation.puts.pending.unwrap_or_default())
         };
-        let owner = (placement.owner).filter(|owner| get_severity(*owner).is_unhealthy());
-        let Some(owner_put_age) = owner.and_then(find_put_age) else {
-            return false;
-        };
-        self.state.get_cluster_version() >= ClusterVersion::V3
+        let owner = (placement.owner).filter(|owner| health.is_unhealthy(*owner))?;
+        let owner_put_age = find_put_age(owner)?;
+        let is_stalled = self.state.get_cluster_version() >= ClusterVersion::V3
             && shard.is_takeover_slow(now)
-            && owner_put_age > SUCCESSOR_PUT_TIMEOUT
-            && placement.standbys.iter().any(|standby| {
-                self.state.draining.contains(standby)
-                    && shard.states.get(standby) == Some(&ReplicaState::Open)
-                    && find_put_age(*standby)
-                        .is_some_and(|age| age * OUTLIER_FACTOR < owner_put_age)
-            })
+            && owner_put_age > SUCCESSOR_PUT_TIMEOUT;
+        placement.standbys.iter().copied().find(|standby| {
+            is_stalled
+                && self.state.draining.contains(standby)
+                && shard.states.get(standby) == Some(&ReplicaState::Open)
+                && !self.exclusions.slow_draining_nodes.contains(standby)
+                && find_put_age(*standby).is_some_and(|age| age * OUTLIER_FACTOR < owner_put_age)
+        })
     }
 
-    pub(super) fn update_exclusions(&mut self, now: Time) {
+    pub(super) fn update_exclusions(&mut self, context: &Context) {
+        let now = context.now;
         let exclusions = &mut self.exclusions;
+        let mut previous_probes = std::mem::take(&mut exclusions.standby_probes);
         exclusions.remove_expired_entries(now);
         exclusions.blocked_shards.clear();
         let health = self.health.get_summary();
@@ -225,12 +239,28 @@ impl Coordinator {
             .filter(|node_id| !self.state.draining.contains(node_id))
             .collect();
         exclusions.record_evictions(now, [&unhealthy_nodes, &self.state.draining]);
+        exclusions.slow_draining_nodes = (self.state.draining.iter().copied())
+            .filter(|node_id| {
+                let observation = self.membership.find_observation(now, *node_id);
+                let put_age = observation.and_then(|observation| observation.puts.pending);
+                put_age > Some(DRAINING_NODE_PUT_TIMEOUT)
+                    || exclusions.slow_draining_nodes.contains(node_id)
+            })
+            .collect();
         let find_index = |index_id| self.state.indexes.get(index_id);
         let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
         for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
-            let is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch)
-                || self.is_handover_stalled(now, shard, placement);
+            let mut is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch);
+            if let Some(standby) = self.find_standby_of_stalled_handover(now, shard, placement) {
+                let mut task = previous_probes.remove(&(key, standby)).unwrap_or_else(|| {
+                    let key = self.state.find_parent(key).unwrap_or(key);
+                    Some(spawn_takeover_probes(context, &self.host, standby, key))
+                });
+                StoreTask::take_result(&mut task);
+                is_overdue |= task.is_none();
+                self.exclusions.standby_probes.insert((key, standby), task);
+            }
             let Some(owner) = placement.owner.filter(|_| is_overdue) else {
                 continue;
             };

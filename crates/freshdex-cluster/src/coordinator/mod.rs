@@ -399,7 +399,7 @@ impl Coordinator {
 
     fn plan_placement(&mut self, context: &mut Context) {
         self.update_health(context);
-        self.update_exclusions(context.now);
+        self.update_exclusions(context);
         self.poll_takeover_probes(context);
         self.record_drains(context.now);
         let health = self.health.get_summary();

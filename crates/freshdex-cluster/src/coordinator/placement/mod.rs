@@ -419,6 +419,18 @@ impl Planner<'_> {
         placement: &mut Placement,
     ) {
         let successor = self.choose_successor(shape, condition, placement);
+        // A move is canceled if its target is unhealthy and does not finish the takeover. The source must have no
+        // diagnosis, or the shard would alternate between two nodes on a store that is slow for both.
+        if let Some(source) = successor.filter(|standby| placement.leaving == Some(*standby))
+            && let Some(owner) = placement.owner
+            && condition.is_takeover_slow
+            && condition.open_replicas.contains(&source)
+            && !condition.ineligible_successors.contains(&source)
+            && self.get_severity(owner).is_unhealthy()
+            && self.get_severity(source) == Severity::Healthy
+        {
+            placement.leaving = None;
+        }
         let new_owner = match placement.owner {
             Some(owner) if self.get_severity(owner) < Severity::WithoutStore => {
                 successor.filter(|&standby| {

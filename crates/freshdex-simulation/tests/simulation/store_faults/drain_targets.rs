@@ -1,4 +1,4 @@
-//! Drains that hand a shard to a node whose PUTs fail or are slow only below `indexes/`.
+//! Drains and joins that hand a shard to a node whose PUTs fail or are slow only below `indexes/`.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl Fixture {
         });
     }
 
-    /// Sends requests for 25 s from 1 s after the start of a drain. Those from `recovery_time` on must succeed in 1 s.
+    /// Sends requests for 25 s from 1 s after the start of a handover. Those from `recovery_time` on must succeed in 1 s.
     async fn check_recovery(&self, recovery_time: Duration) -> Result<()> {
         let start_time = Instant::now();
         sleep(SECOND).await;
@@ -47,7 +47,7 @@ impl Fixture {
         let offset = last_time.map(|time| time.saturating_duration_since(start_time));
         ensure!(
             offset < Some(recovery_time),
-            "a call was slow or failed {offset:?} after the start of the drain"
+            "a call was slow or failed {offset:?} after the start of the handover"
         );
         Ok(())
     }
@@ -126,5 +126,74 @@ fn drain_to_the_only_other_node_finishes_although_its_puts_are_slow() {
         (fixture.stop_node(fixture.owner.process.machine, 10 * SECOND)).await?;
         sleep(FAULT_DURATION).await;
         Ok(())
+    });
+}
+
+/// Delays PUTs below `indexes/` by 2.5 s on both nodes, of which one must finish its drain within `drain_timeout`.
+fn check_drain_on_slow_store(affects_table_files: bool, drain_timeout: Duration) {
+    let topology = Topology {
+        node_count: 2,
+        shard_count: 6,
+        standby_count: 1,
+    };
+    run_directed(8, topology, async |fixture| {
+        sleep(10 * SECOND).await;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, move |request| {
+            let is_exempt = !affects_table_files && request.object_kind == ObjectKind::TableFile;
+            (is_affected_put(request, false) && !is_exempt)
+                .then_some(StoreFault::DelayRequest(SECOND * 5 / 2))
+        });
+        let clients = fixture.workload.start_clients(4, 30);
+        sleep(3 * SECOND).await;
+        let draining = 1 - fixture.find_coordinator().process.machine;
+        fixture.stop_node(draining, drain_timeout).await?;
+        drop(clients);
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn drain_finishes_if_both_nodes_write_to_the_index_slowly() {
+    check_drain_on_slow_store(true, 20 * SECOND);
+}
+
+#[test]
+fn drain_finishes_if_both_nodes_write_logs_and_manifests_slowly() {
+    check_drain_on_slow_store(false, 30 * SECOND);
+}
+
+#[test]
+fn previous_owner_replaces_a_joining_node_that_cannot_write_to_the_index() {
+    for (node_count, standby_count) in [(2, 0), (4, 0), (3, 1)] {
+        let topology = Topology {
+            node_count,
+            shard_count: 12,
+            standby_count,
+        };
+        run_directed(4, topology, async |fixture| {
+            sleep(10 * SECOND).await;
+            fixture.add_index_put_fault(Some(node_count), StoreFault::Fail);
+            fixture.workload.cluster.start_node(node_count);
+            fixture.check_recovery(6 * SECOND).await
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "after the start of the handover")]
+fn known_issue_drain_leaves_shards_on_their_only_other_node_that_cannot_write() {
+    let topology = Topology {
+        node_count: 2,
+        shard_count: 6,
+        standby_count: 1,
+    };
+    run_directed(2, topology, async |fixture| {
+        sleep(10 * SECOND).await;
+        let coordinator = fixture.find_coordinator().process.machine;
+        fixture.add_index_put_fault(Some(coordinator), StoreFault::Fail);
+        fixture.spawn_drain(1 - coordinator);
+        fixture.check_recovery(10 * SECOND).await
     });
 }
