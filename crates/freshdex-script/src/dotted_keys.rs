@@ -50,6 +50,12 @@ pub(crate) struct DottedKeys<'a> {
     read_keys: BTreeMap<EntryId<'a>, ()>,
     /// Each key that was read below an array, with the list that it gave and that list's initial elements.
     collected_lists: Vec<(&'a str, Value<'a>, Vec<Value<'a>>)>,
+    /// Whether a dotted key is looked up in the assigned objects instead of the stored ones.
+    reads_assigned_objects: bool,
+    /// Whether the last lookup has used a stored object that the script has replaced.
+    has_read_replaced_object: bool,
+    /// Each map and dotted key that gave a value which only a replaced object had, with that value.
+    stale_reads: BTreeMap<EntryId<'a>, (Value<'a>, Value<'a>)>,
 }
 
 pub(crate) fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {
@@ -171,12 +177,95 @@ impl<'a> Run<'_, 'a> {
         Ok(())
     }
 
-    /// Is called before the script reads `key` of `map`.
-    pub fn track_read(&mut self, map: Value<'a>, key: &'a str) {
-        self.accesses.record_read(map, key, true);
-        if (self.find_object_path(map)).is_some_and(|path| self.is_dotted_key(path, key)) {
-            (self.dotted_keys.read_keys).insert(create_entry_id(map, key), ());
+    /// Lets `destination`, which has received the entries of `map`, inherit its assignments to dotted keys.
+    /// A mapped object has tracked them as its own.
+    pub fn copy_assignments(&mut self, map: Value<'a>, destination: Value<'a>) -> ScriptResult<()> {
+        if !matches!(destination, Value::Map(_)) || self.find_object_path(destination).is_some() {
+            return Ok(());
         }
+        for (key, change) in list_entries(&self.dotted_keys.changed_keys, map) {
+            if self.find_literal_key(map, key)?.is_none() {
+                continue;
+            }
+            self.heap.count_work(8 * ELEMENT_WORK_BYTES + key.len())?;
+            let name = key.split_once('.').map_or(key, |(name, _)| name);
+            let keys = &mut self.dotted_keys;
+            let entry_id = create_entry_id(destination, key);
+            keys.changed_keys.insert(entry_id, change);
+            if keys.read_keys.contains_key(&create_entry_id(map, key)) {
+                keys.read_keys.insert(entry_id, ());
+            }
+            // The copy of the nested form is no assignment to it.
+            let parent_id = create_entry_id(destination, name);
+            if let Some(&original) = keys.original_values.get(&create_entry_id(map, name)) {
+                keys.original_values.insert(parent_id, original);
+            }
+            let access = self.accesses.get_access(map, name);
+            self.accesses.entries.insert(parent_id, access);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::find_entry`], for a read on which the result of the script can depend.
+    pub fn read_entry(
+        &mut self,
+        map: Value<'a>,
+        key: Value<'a>,
+    ) -> ScriptResult<Option<Value<'a>>> {
+        let (Value::Map(_) | Value::Source, Value::String(name)) = (map, key) else {
+            return self.find_entry(map, key);
+        };
+        let entry_id = create_entry_id(map, name);
+        self.accesses.record_read(map, name, true);
+        if (self.find_object_path(map)).is_some_and(|path| self.is_dotted_key(path, name))
+            || self.dotted_keys.changed_keys.contains_key(&entry_id)
+        {
+            self.dotted_keys.read_keys.insert(entry_id, ());
+        }
+        self.dotted_keys.has_read_replaced_object = false;
+        let result = self.find_entry(map, key)?;
+        if let Some(value) = result
+            && self.dotted_keys.has_read_replaced_object
+            && !self.is_prediction
+            && !self.has_current_value(map, name, value)?
+        {
+            self.dotted_keys.stale_reads.insert(entry_id, (map, value));
+        }
+        Ok(result)
+    }
+
+    /// Reads `key` for `putIfAbsent`, for which the value of a replaced object is absent.
+    pub fn read_current_entry(
+        &mut self,
+        map: Value<'a>,
+        key: Value<'a>,
+    ) -> ScriptResult<Option<Value<'a>>> {
+        self.dotted_keys.reads_assigned_objects = true;
+        let result = self.read_entry(map, key);
+        self.dotted_keys.reads_assigned_objects = false;
+        result
+    }
+
+    fn has_current_value(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        value: Value<'a>,
+    ) -> ScriptResult<bool> {
+        let current = self.read_current_entry(map, Value::String(key))?;
+        current.map_or(Ok(false), |current| self.heap.are_equal(current, value, 0))
+    }
+
+    /// A script may read a replaced value to move it: it then changes the key, or stores the value in the nested form.
+    fn check_stale_reads(&mut self) -> ScriptResult<()> {
+        for (entry_id, (map, value)) in std::mem::take(&mut self.dotted_keys.stale_reads) {
+            if !self.dotted_keys.changed_keys.contains_key(&entry_id)
+                && !self.has_current_value(map, entry_id.1, value)?
+            {
+                return Err(create_conflict_error(entry_id.1));
+            }
+        }
+        Ok(())
     }
 
     fn find_object_path(&self, map: Value<'a>) -> Option<&'a str> {
@@ -247,7 +336,17 @@ impl<'a> Run<'_, 'a> {
         let Some(path) = self.find_object_path(map).filter(|_| !is_changed) else {
             return Ok(None);
         };
-        for (name, _, remainder) in self.list_splits(path, key)? {
+        let mut splits = self.list_splits(path, key)?;
+        // A changed dotted key that is a prefix of `key` replaces the stored object there.
+        let keys = &mut self.dotted_keys;
+        let changed_index = (splits.iter())
+            .rposition(|&(name, ..)| keys.changed_keys.contains_key(&create_entry_id(map, name)));
+        match changed_index {
+            Some(index) if keys.reads_assigned_objects => splits = vec![splits[index]],
+            Some(_) => keys.has_read_replaced_object = true,
+            None => {}
+        }
+        for (name, _, remainder) in splits {
             if let Some(value) = self.find_nested_value(map, key, (name, remainder))? {
                 return Ok(Some(value));
             }
@@ -267,8 +366,11 @@ impl<'a> Run<'_, 'a> {
             .original_values
             .get(&create_entry_id(map, name))
         {
-            Some(&original) => original,
-            None => self.find_literal_key(map, name)?,
+            Some(&original) if !self.dotted_keys.reads_assigned_objects => {
+                self.dotted_keys.has_read_replaced_object = true;
+                original
+            }
+            _ => self.find_literal_key(map, name)?,
         };
         self.accesses.record_read(map, name, false);
         match parent {
@@ -380,6 +482,7 @@ impl<'a> Run<'_, 'a> {
 
     /// Applies the changes of dotted keys to their nested forms.
     pub fn nest_dotted_keys(&mut self) -> ScriptResult<()> {
+        self.check_stale_reads()?;
         for (key, list, elements) in &self.dotted_keys.collected_lists {
             if matches!(list, Value::List(index) if self.heap.lists[*index].content != *elements) {
                 return Err(create_argument_error(format!(
@@ -466,7 +569,10 @@ impl<'a> Run<'_, 'a> {
         if let Some((_, remainder)) = parts {
             let child = match existing {
                 Some(child @ Value::Map(_)) => child,
-                None | Some(Value::Null) => {
+                Some(Value::List(index)) if !self.heap.lists[index].content.is_empty() => {
+                    return Ok(false);
+                }
+                None | Some(Value::Null | Value::List(_)) => {
                     let child = self.heap.create_map(Entries::default(), Origin::Script);
                     self.store_literal_key(map, name, Some(child))?;
                     child

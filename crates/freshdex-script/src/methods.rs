@@ -113,14 +113,6 @@ impl<'a> Run<'_, 'a> {
         })
     }
 
-    /// Like [`Self::find_entry`], for a read on which the result of the script can depend.
-    fn read_entry(&mut self, map: Value<'a>, key: Value<'a>) -> ScriptResult<Option<Value<'a>>> {
-        if let (Value::Map(_) | Value::Source, Value::String(key)) = (map, key) {
-            self.track_read(map, key);
-        }
-        self.find_entry(map, key)
-    }
-
     pub fn find_entry(
         &mut self,
         map: Value<'a>,
@@ -316,7 +308,7 @@ impl<'a> Run<'_, 'a> {
                 self.set_element(map, key, value)?;
             }
             (Method::PutIfAbsent, _) => {
-                result = self.get_element(map, key)?;
+                result = self.read_current_entry(map, key)?.unwrap_or(Value::Null);
                 if result == Value::Null {
                     self.set_element(map, key, value)?;
                 }
@@ -334,6 +326,7 @@ impl<'a> Run<'_, 'a> {
                     }
                 }
                 self.copy_removals(Value::Map(other), map)?;
+                self.copy_assignments(Value::Map(other), map)?;
             }
             (Method::Remove, Value::Map(_) | Value::Source) => {
                 if let Some(old_value) = self.read_entry(map, key)? {

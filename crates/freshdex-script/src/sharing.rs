@@ -30,7 +30,7 @@ impl<'a> SourceTree<'a> {
 }
 
 impl<'a> Run<'_, 'a> {
-    /// Replaces each repeated collection of the source, and each one of `params`, by a copy.
+    /// Replaces each repeated collection of the source, and each one of `params` that a dotted key can change, by a copy.
     pub fn unshare_source(&mut self) -> ScriptResult<SourceTree<'a>> {
         let mut tree = SourceTree::default();
         if self.source != Value::Source {
@@ -59,6 +59,10 @@ impl<'a> Run<'_, 'a> {
         let (origin, length) = match id {
             CollectionId::List(index) => {
                 let list = &self.heap.lists[index];
+                // A dotted key sets nothing below an array, and unchanged `params` have no stored value to remove.
+                if list.origin == Origin::Params && self.cached_params.is_some() {
+                    return Ok(value);
+                }
                 (list.origin, list.content.len())
             }
             CollectionId::Map(index) => {

@@ -151,6 +151,48 @@ fn dotted_key_drops_no_later_use_of_the_nested_form() {
     check_cases(&source, &cases);
 }
 
+#[test]
+fn copy_of_a_map_inherits_its_dotted_assignments() {
+    let copy = "def m = [:]; m.putAll($); $ = m;";
+    let scripts = [
+        format!("$['a.x'] += 4; {copy}"),
+        format!("$['a.x'] = 5; {copy} $.a.x++"),
+    ];
+    let cases = [
+        (&*scripts[0], json!({"a": {"x": 5, "i": {"x": 2}}})),
+        (&*scripts[1], Value::Null),
+        (
+            "$.a['i.x'] = 5; def m = [:]; m.putAll($.a); $.a = m",
+            json!({"a": {"x": 1, "i": {"x": 5}}}),
+        ),
+    ];
+    check_cases(&json!({"a": {"x": 1, "i": {"x": 2}}}), &cases);
+}
+
+#[test]
+fn dotted_key_reads_a_replaced_object_only_to_move_its_value() {
+    let cases = [
+        (
+            "$.a = ['y': 2]; $.putIfAbsent('a.x', 0)",
+            json!({"a": {"x": 0, "y": 2}}),
+        ),
+        (
+            "$.a = ['x': 2]; $.putIfAbsent('a.x', 0)",
+            json!({"a": {"x": 2}}),
+        ),
+        ("$.a = [:]; $.a.x = $['a.x']", json!({"a": {"x": 1}})),
+        ("$.a = [:]; $.a.y = $.remove('a.x')", json!({"a": {"y": 1}})),
+        ("$.a = [:]; if ($['a.x'] == null) $['a.x'] = 0", Value::Null),
+        ("$.a = ['x': 2]; $.r = $['a.x']", Value::Null),
+    ];
+    check_cases(&json!({"a": {"x": 1}}), &cases);
+    let cases = [(
+        "$['a.i'] = ['y': 2]; $.putIfAbsent('a.i.x', 0)",
+        json!({"a": {"i": {"x": 0, "y": 2}}}),
+    )];
+    check_cases(&json!({"a": {"i": {"x": 1}}}), &cases);
+}
+
 /// Adds the values of `value` by their paths. A dotted key replaces the nested form.
 fn collect_values(value: &Value, path: &str, values: &mut BTreeMap<String, Value>) {
     match value {

@@ -9,7 +9,7 @@ use bumpalo::Bump;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::search::{Document, Hit};
-use freshdex_core::{Error, Version};
+use freshdex_core::{Error, Schema, Version};
 use freshdex_script::{Effect, Interpreter, RowMetadata};
 
 use super::ChangeByQuery;
@@ -53,26 +53,47 @@ pub(super) fn create_edits(
 ) -> Result<(Vec<Edit>, usize), ApiError> {
     let arena = Bump::new();
     let schema = &change.index.definition.schema;
-    let mut interpreter = (change.script.as_ref()).map(|script| {
-        Interpreter::new(
-            script.create_call(),
+    let create_interpreter = |schema| {
+        let call = change.script.as_ref()?.create_call();
+        Some(Interpreter::new(
+            call,
             schema,
             SemanticsVersion::CURRENT,
             &arena,
-        )
-    });
+        ))
+    };
+    let mut extended_schema = None;
+    let mut repeated_indexes = Vec::new();
+    let mut interpreter = create_interpreter(schema);
     let mut edits = Vec::with_capacity(hits.len());
     let mut work_bytes = 0;
     for (index, Hit { document, .. }) in hits.iter().enumerate() {
-        let write = match &mut interpreter {
-            _ if work_bytes >= MAX_WORK_BYTES => return Ok((edits, index)),
-            Some(interpreter) => run_script(change, interpreter, document, &mut work_bytes)?,
+        edits.push(match &mut interpreter {
+            _ if work_bytes >= MAX_WORK_BYTES => break,
+            Some(interpreter) => {
+                let (effect, mut edit) = run_script(change, interpreter, document)?;
+                work_bytes += interpreter.get_work_bytes();
+                if let Some(edit) = &mut edit
+                    && change.reads_whole_source
+                    && edit.action != Action::Delete
+                    && prepare_dotted_keys(schema, &mut extended_schema, document, &effect, edit)?
+                {
+                    repeated_indexes.push(index);
+                }
+                edit
+            }
             None if change.is_delete => Some(Edit::new(document, Action::Delete, String::new())),
             None => Some(create_patch(change, document, None)?),
-        };
-        edits.extend(write);
+        });
     }
-    Ok((edits, hits.len()))
+    // As in an update, the script sees the fields that its results add.
+    if let Some(mut interpreter) = extended_schema.as_ref().and_then(create_interpreter) {
+        for index in repeated_indexes {
+            edits[index] = run_script(change, &mut interpreter, &hits[index].document)?.1;
+        }
+    }
+    let hit_count = edits.len();
+    Ok((edits.into_iter().flatten().collect(), hit_count))
 }
 
 /// The patch is forced, so that the row enters the indexes of fields that were added after its last write.
@@ -113,69 +134,105 @@ fn list_affected_members<'a>(
     Ok(source)
 }
 
-/// Adds the work of the script to `work_bytes`.
+fn get_source_json(document: &Document) -> Result<&str, Error> {
+    Ok(match decode_text(&document.source_json)? {
+        "" => "{}",
+        json => json,
+    })
+}
+
 fn run_script<'a>(
     change: &ChangeByQuery,
     interpreter: &mut Interpreter<'a>,
     document: &'a Document,
-    work_bytes: &mut usize,
-) -> Result<Option<Edit>, ApiError> {
-    let source_json = match decode_text(&document.source_json)? {
-        "" => "{}",
-        json => json,
-    };
+) -> Result<(Effect<'a>, Option<Edit>), ApiError> {
+    let source_json = get_source_json(document)?;
     let row = RowMetadata {
         key: &document.key,
         document_version: Some(document.document_version),
     };
-    let convert_error = |error| ApiError::from_script_error("runtime", &error);
-    let effect = (interpreter.run_on_source(row, source_json)).map_err(convert_error)?;
-    *work_bytes += interpreter.get_work_bytes();
+    let effect = (interpreter.run_on_source(row, source_json))
+        .map_err(|error| ApiError::from_script_error("runtime", &error))?;
     let edit = create_edit(change, document, source_json, &effect)?;
-    let (Some(script), Some(patch)) = (&change.script, &edit) else {
-        return Ok(edit);
-    };
-    if patch.action != Action::Update || !change.reads_whole_source {
-        return Ok(edit);
-    }
-    // Apply can have a newer mapping, with which the patch would replace dotted keys that the script has kept.
-    let old_members = list_affected_members(&effect, source_json)?;
+    Ok((effect, edit))
+}
+
+/// Apply can have a newer mapping than `schema`, with which one spelling of a field replaces the other.
+///
+/// Returns whether the script must run again with `extended_schema`, which receives the fields of its result.
+/// If another request can add them instead, `edit` becomes a write of the whole row.
+fn prepare_dotted_keys(
+    schema: &Schema,
+    extended_schema: &mut Option<Schema>,
+    document: &Document,
+    effect: &Effect<'_>,
+    edit: &mut Edit,
+) -> Result<bool, Error> {
+    let source_json = get_source_json(document)?;
+    let new_bytes = effect.create_source(source_json)?;
+    let new_json = decode_text(&new_bytes)?;
+    let mut members = list_affected_members(effect, new_json)?;
     let mut dotted_keys = BTreeSet::new();
-    collect_dotted_keys(&old_members, &mut dotted_keys);
-    let schema = &change.index.definition.schema;
-    let is_mapped = patch.unmapped_source.is_none()
-        && dotted_keys
-            .iter()
-            .all(|key| schema.find_field(key).is_some());
-    if dotted_keys.is_empty() || is_mapped {
-        return Ok(edit);
+    collect_dotted_keys(&members, &mut dotted_keys);
+    if dotted_keys.is_empty() {
+        return Ok(false);
     }
-    let new_json = String::from_utf8_lossy(&effect.create_source(source_json)?).into_owned();
-    if patch.unmapped_source.is_none() {
+    let is_valid = |json| validate_document(schema, SemanticsVersion::CURRENT, json).is_ok();
+    let needs_whole_row = if schema.may_add_fields() && !is_valid(source_json) {
+        let extended_schema = extended_schema.get_or_insert_with(|| schema.clone());
+        if (extended_schema.add_fields_of(&members, &mut Vec::new())).is_ok() {
+            return Ok(true);
+        }
+        // The stored values of a new field may have several types, on which the script does not depend.
+        truncate_arrays(&mut members);
+        if (extended_schema.add_fields_of(&members, &mut Vec::new())).is_ok() {
+            return Ok(true);
+        }
+        true
+    } else {
         // Unlike the patch, the whole row is refused if an old value does not fit its field.
-        return Ok(
-            match validate_document(schema, SemanticsVersion::CURRENT, &new_json) {
-                Ok(_) => Some(Edit::new(document, Action::Index, new_json)),
-                Err(_) => edit,
-            },
-        );
+        has_overlapping_keys(schema, "", &JsonValue::parse_source(new_json)?) && is_valid(new_json)
+    };
+    if needs_whole_row {
+        *edit = Edit::new(document, Action::Index, new_json.to_owned());
     }
-    let mut schema = schema.clone();
-    if (schema.add_fields_of(&list_affected_members(&effect, &new_json)?, &mut Vec::new())).is_err()
-    {
-        return Ok(Some(Edit::new(document, Action::Index, new_json)));
+    Ok(false)
+}
+
+/// Keeps only the first element of each array that is not `null`.
+fn truncate_arrays(value: &mut JsonValue<'_>) {
+    match value {
+        JsonValue::Object(members) => {
+            (members.iter_mut()).for_each(|(_, value)| truncate_arrays(value))
+        }
+        JsonValue::Array(elements) => {
+            elements.retain(|element| !matches!(element, JsonValue::Null));
+            elements.truncate(1);
+            elements.iter_mut().for_each(truncate_arrays);
+        }
+        _ => {}
     }
-    // As in an update, the script sees the fields that its own result adds.
-    let arena = Bump::new();
-    let mut interpreter = Interpreter::new(
-        script.create_call(),
-        &schema,
-        SemanticsVersion::CURRENT,
-        &arena,
-    );
-    let effect = (interpreter.run_on_source(row, source_json)).map_err(convert_error)?;
-    *work_bytes += interpreter.get_work_bytes();
-    create_edit(change, document, source_json, &effect)
+}
+
+/// Returns whether an enabled object within `value`, which is at `path`, has both an unmapped dotted key and a prefix of it.
+fn has_overlapping_keys(schema: &Schema, path: &str, value: &JsonValue<'_>) -> bool {
+    match value {
+        _ if (schema.objects.get(path)).is_some_and(|object| !object.is_enabled) => false,
+        JsonValue::Object(members) => {
+            let keys: BTreeSet<&str> = members.iter().map(|(key, _)| &**key).collect();
+            let separator = if path.is_empty() { "" } else { "." };
+            members.iter().any(|(key, child)| {
+                let child_path = [path, separator, key].concat();
+                (key.match_indices('.')).any(|(offset, _)| keys.contains(&key[..offset]))
+                    && schema.find_field(&child_path).is_none()
+                    || has_overlapping_keys(schema, &child_path, child)
+            })
+        }
+        JsonValue::Array(elements) => {
+            (elements.iter()).any(|element| has_overlapping_keys(schema, path, element))
+        }
+        _ => false,
+    }
 }
 
 fn create_edit(
