@@ -131,6 +131,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
 - [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
+- [Balancing left shards on a node that could not write to their index](new-balancing-to-unwritable-node.md)
 - [On a single node, a bulk waited for one store GET per alias](new-bulk-confirms-each-alias.md)
 - [A bulk item is parsed with a field that a later item adds](new-bulk-item-sees-later-field.md)
 - [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
@@ -142,6 +143,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A scripted `_update_by_query` erased an old dotted key](new-by-query-erases-dotted-key.md)
+- [A scripted `_update_by_query` mishandled rows with unmapped dotted keys](new-by-query-second-run.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
 - [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
@@ -152,6 +154,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
 - [Conditional scripts on large rows give a later item of their bulk 429](new-conditional-scripts-refuse-new-field.md)
 - [Twelve statements of the manual contradicted others](new-contradictions-in-the-manual.md)
+- [A dotted assignment was lost when the script then copied its map](new-copied-map-keeps-old-value.md)
 - [A template's first `copy_to` was refused for some targets](new-copy-target-not-reserved.md)
 - [A new `copy_to` target indexed its document's 9.99 as 9](new-copy-target-truncates-fraction.md)
 - [`cross_fields` with `zero_terms_query: all` ignored the field's boost](new-cross-fields-zero-terms-boost.md)
@@ -165,7 +168,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script's dotted key also changed another member with the same object](new-dotted-key-alters-shared-object.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
+- [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
+- [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
 - [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
 - [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
@@ -240,6 +245,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
 - [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
 - [A store that is slow at random makes single nodes unhealthy](new-random-slow-store.md)
+- [The test of a re-founded prefix could start on a prefix that was not empty](new-re-founding-test-races-put.md)
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
 - [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
 - [During an upgrade, an upsert that gets 409 for a remembered delete maps its field (open)](new-refused-upsert-maps-field-during-upgrade.md)
@@ -280,11 +286,12 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Packet loss on all paths made the coordinator unhealthy](new-shared-loss-slows-pings.md)
 - [An index was not quarantined if the enforced memory limit exceeded `--memory-mib`](new-shared-machine-crash-loop.md)
 - [Equally slow disks made a standby unhealthy](new-shared-slow-disks.md)
-- [Equally slow downloads made a standby unhealthy](new-shared-slow-downloads.md)
+- [Equally slow downloads made a standby unhealthy (open)](new-shared-slow-downloads.md)
 - [A store that delays only WAL PUTs makes the only owner unhealthy (open)](new-shared-slow-wal-puts.md)
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
+- [A store that was slow for both nodes made a drain stop writes](new-slow-store-blocks-drain.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
 - [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
 - [Uploads that are slow for all nodes, but not for the probe, replace owners](new-slow-upload-periods.md)
@@ -332,6 +339,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An empty page that could not be sent ended its scroll](new-unsent-empty-page-ends-scroll.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
 - [An unused upsert mapped fields in a bulk of very large rows](new-unused-upsert-of-large-rows.md)
+- [A draining node does not take the shards of the only other node, which cannot write (open)](new-unwritable-owner-beside-draining-node.md)
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)

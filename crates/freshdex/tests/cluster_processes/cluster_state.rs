@@ -1,6 +1,6 @@
 //! Nodes with an outdated catalog, and stores whose cluster state is copied, missing or replaced.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use crate::fixture::*;
 use crate::startup::run_failing_node;
 
 const ROW_COUNT: usize = 50;
+const PENDING_PUT_TIMEOUT: Duration = Duration::from_secs(5);
 const FLAGS: [&str; 3] = [
     "--flush-interval=1h",
     "--store-grace=4s",
@@ -243,10 +244,16 @@ async fn node_that_resumes_in_a_re_founded_prefix_stops_and_deletes_nothing() ->
     let clients = cluster.get_clients().to_vec();
     for (node, client) in clients.iter().enumerate() {
         cluster.signal_node(0, Signal::STOP)?;
+        let mut deletion_time = Instant::now();
         wait_until(TIMEOUT, async || {
+            // A PUT that the stopped node has sent can still take effect after an empty listing.
+            let is_settled = deletion_time.elapsed() > PENDING_PUT_TIMEOUT;
             let objects = list_objects(&store).await?;
-            join_all(objects.iter().map(|object| store.delete(&object.location))).await;
-            ensure!(objects.is_empty(), "the prefix is not empty");
+            if !objects.is_empty() {
+                join_all(objects.iter().map(|object| store.delete(&object.location))).await;
+                deletion_time = Instant::now();
+            }
+            ensure!(is_settled && objects.is_empty(), "the prefix is not empty");
             Ok(())
         })
         .await?;
