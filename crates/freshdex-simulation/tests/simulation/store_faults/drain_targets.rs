@@ -197,3 +197,36 @@ fn known_issue_drain_leaves_shards_on_their_only_other_node_that_cannot_write() 
         fixture.check_recovery(10 * SECOND).await
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: shards return to an equally slow node")]
+fn known_issue_idle_drain_takes_shards_back_once_if_logs_and_manifests_are_slow() {
+    let topology = Topology {
+        node_count: 2,
+        shard_count: 6,
+        standby_count: 1,
+    };
+    run_directed(4, topology, async |fixture| {
+        sleep(10 * SECOND).await;
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(FAULT_DURATION, |request| {
+            (is_affected_put(request, false) && request.object_kind != ObjectKind::TableFile)
+                .then_some(StoreFault::DelayRequest(SECOND * 5 / 2))
+        });
+        let draining = 1 - fixture.find_coordinator().process.machine;
+        fixture.spawn_drain(draining);
+        sleep(SECOND).await;
+        ensure!(fixture.count_shards_of_owner(draining).await? == 0);
+        let clients = fixture.workload.start_clients(4, 30);
+        for _ in 0..14 {
+            sleep(SECOND / 2).await;
+            ensure!(
+                fixture.count_shards_of_owner(draining).await? == 0,
+                "known issue: shards return to an equally slow node"
+            );
+        }
+        drop(clients);
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
