@@ -291,7 +291,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
-- [A store that was slow for both nodes made a drain stop writes](new-slow-store-blocks-drain.md)
+- [A store that was slow for both nodes made a drain stop writes (open in part)](new-slow-store-blocks-drain.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
 - [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
 - [Uploads that are slow for all nodes, but not for the probe, replace owners](new-slow-upload-periods.md)
