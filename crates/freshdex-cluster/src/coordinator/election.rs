@@ -21,8 +21,8 @@ use super::renewal::{MIN_CLOCK_LEAD, RenewalOutcome};
 use super::store_task::StoreTask;
 use super::{CoordinationMessage, Coordinator, CoordinatorHost};
 use crate::catalog::{
-    ClusterState, DurableState, LEASE_PATH, LeaseRecord, LoadError, NamedState, NodeId,
-    StateReference, load_state, replace_record,
+    ClusterState, DurableState, LeaseRecord, LoadError, NamedState, NodeId, StateReference,
+    load_state, replace_record,
 };
 use crate::metrics::Counter;
 use crate::rpc::Context;
@@ -33,11 +33,6 @@ const SUSPICION_DELAY: Duration = TIMINGS.suspicion_delay;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-
-/// The probe after this many is a PUT of the lease record's own key, because a store can stall a single key. Only one is,
-/// because it can make a concurrent renewal or claim repeat its PUT. The first would coincide with a voter's claim, and
-/// after a stall the later ones leave the holder time to renew.
-const LEASE_KEY_PROBE_INDEX: u32 = 1;
 
 /// After this many probes under one version of the record, a node claims without a quorum.
 const MINORITY_PROBE_COUNT: u32 = 15;
@@ -335,14 +330,10 @@ impl Candidate {
             && context.now >= self.next_probe_time
         {
             self.next_probe_time = context.now + PROBE_INTERVAL;
-            let version = self.observer.get_version();
-            self.probe = Some(match self.observer.get_probe_count() {
-                LEASE_KEY_PROBE_INDEX => StoreTask::spawn(&self.host, |host| async move {
-                    host.control_store.probe_conditional_put(LEASE_PATH).await;
-                    version
-                }),
-                _ => self.registry.write_registration(context, version),
-            });
+            self.probe = Some(
+                self.registry
+                    .write_registration(context, self.observer.get_version()),
+            );
         }
     }
 

@@ -118,12 +118,6 @@ impl LeaseRenewal {
         self.holder.get_lease_end(context.lease_now)
     }
 
-    /// Returns whether the renewal in flight has had no answer for a whole lease duration.
-    pub(super) fn is_put_stalled(&self, context: &Context) -> bool {
-        (self.holder.find_pending_send_time())
-            .is_some_and(|send_time| context.lease_now >= send_time + LEASE_DURATION)
-    }
-
     /// Returns the time of the lease clock that identifies a new round.
     pub(super) fn start_round(&mut self, context: &Context) -> Time {
         self.last_round = create_unique_time(context.lease_now, self.last_round);

@@ -11,7 +11,6 @@ impl Coordinator {
     pub(super) fn update_health(&mut self, context: &Context) {
         let mut input = HealthInput {
             returned_nodes: self.membership.take_returned_nodes(),
-            stalled_lease_holder: (self.renewal.is_put_stalled(context)).then_some(context.node_id),
             ..HealthInput::default()
         };
         for &node_id in self.state.members.keys() {

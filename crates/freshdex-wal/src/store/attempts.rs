@@ -6,7 +6,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
-use object_store::{Error as StoreError, PutMode, PutPayload, UpdateVersion};
 
 use super::hedge_budget::ExhaustedBudget;
 use super::{RequestDescriptor, Store, StoreOperation};
@@ -101,27 +100,6 @@ impl Store {
     {
         let _permit = self.limits.acquire_permit(self.class, path).await;
         self.run_attempts(path, schedule, start_attempt).await
-    }
-
-    /// Returns once the store has evaluated a PUT of `path`. Its `If-Match` is false, so it changes nothing.
-    ///
-    /// A 409 is retried, because it is also the answer while another PUT of the key is stalled.
-    pub async fn probe_conditional_put(&self, path: &str) {
-        const UNUSED_E_TAG: &str = "\"00000000000000000000000000000000\"";
-        let attempt = || async {
-            self.counters.put_requests.fetch_add(1, Relaxed);
-            let mode = PutMode::Update(UpdateVersion {
-                e_tag: Some(UNUSED_E_TAG.to_owned()),
-                version: None,
-            });
-            let (endpoint, path) = (&self.endpoints[self.route_path(path)], path.into());
-            let content = PutPayload::from_static(b"probe");
-            match endpoint.put_opts(&path, content, mode.into()).await {
-                Ok(_) | Err(StoreError::Precondition { .. }) => Ok(()),
-                Err(error) => Err(error.into()),
-            }
-        };
-        self.run_request(path, self.get_schedule(0), attempt).await;
     }
 
     /// Like [`Self::run_request`], for a request that [`Self::get_pending_reads`] covers.

@@ -125,9 +125,6 @@ pub(crate) struct HealthInput<'a> {
     pub lagging_standbys: BTreeSet<NodeId>,
     /// Per node, the highest admission pressure of a standby whose owner has none.
     pub standby_pressures: BTreeMap<NodeId, f32>,
-    /// The coordinator, while its renewal is stalled. No other node writes that key, so only the voters' probes can show
-    /// that the fault is its own.
-    pub stalled_lease_holder: Option<NodeId>,
 }
 
 /// Returns the lower median.
@@ -255,12 +252,8 @@ impl HealthInput<'_> {
         // A single PUT is compared with the others' slowest. A median needs only their current latency, which is low
         // sooner after the store was slow for all.
         let mut slow_writers = Vec::new();
-        let mut comparable_latencies = put_latencies.clone();
-        if let Some(node_id) = self.stalled_lease_holder {
-            comparable_latencies.remove(&node_id);
-        }
         for (values, references) in [
-            (&comparable_latencies, &put_bounds),
+            (&put_latencies, &put_bounds),
             (&put_medians, &put_latencies),
         ] {
             let outliers = list_slow_nodes(values, references, PUT_MARGIN_SECONDS).into_iter();

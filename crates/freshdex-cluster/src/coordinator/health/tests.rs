@@ -106,7 +106,6 @@ impl TestCluster {
             .iter()
             .filter(|_| matches!(fault, Fault::ApplyLag));
         let input = HealthInput {
-            stalled_lease_holder: None,
             members: (0..self.node_count).map(NodeId).collect(),
             observations: (0..).map(NodeId).zip(&observations).collect(),
             returned_nodes: Vec::new(),
