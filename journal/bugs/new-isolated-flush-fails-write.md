@@ -1,4 +1,4 @@
-# A write gets 504 when a partitioned coordinator flushes its shard
+# A write gets 504 when a partitioned coordinator flushes its shard (open for the final flush of a split)
 
 **Found by** the ledger tester, in 5 of 6 attempts with `_flush`. The coordinator owned all shards of an index, was cut off from its peers, and flushed in the 0.5 s before it resigned.
 A write through another node got "shard 0 no longer remembers the outcome of the write". It was not applied, and nothing was lost. `dd3df4c` does the same.
@@ -20,3 +20,9 @@ Measuring the age of a batch by its timestamp failed too, because an election ca
 `coordinator_flushes_an_idle_shard_whose_standby_receives_nothing` checks the limit of the wait.
 
 **Cost.** A flush on the coordinator can wait for the standby's next acknowledgement (40 ms), or for 3 s if all standbys of the shard lag. It was not measured under load.
+
+**A regression.** The election tester found that the wait also held the final flush of a split, for which all writes to the index wait: 3.6 s instead of 0.6 s with a standby that lags 4 s.
+A closed parent now flushes at once (`lagging_standby_does_not_delay_the_final_flush_of_a_split`). A lagging standby is more common than a partition at that moment, and the 504 loses nothing.
+Delaying the closing while a standby lags was not built, because a split could then wait indefinitely.
+
+**What remains.** A coordinator that is cut off just as a split closes its shard can still cause the 504: `known_issue_coordinator_isolated_in_the_final_flush_of_a_split_fails_a_write`.

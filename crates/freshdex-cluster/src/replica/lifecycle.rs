@@ -370,6 +370,8 @@ impl Replica {
                     let is_draining = context.state.draining.contains(&context.node_id);
                     let flush_limit = match is_draining {
                         true => owner.stream.find_received_timestamp(),
+                        // All writes to the index wait for the final flush of a split.
+                        false if context.state.is_index_closed(key.index_id) => None,
                         false => {
                             (owner.stream).find_coordinator_flush_limit(context, &engine.history)
                         }

@@ -204,6 +204,82 @@ fn write_whose_results_are_lost_until_after_a_split_is_not_repeated() {
     });
 }
 
+/// Runs `scenario` on 3 nodes, of which the coordinator owns the index's only shard and is passed to `scenario`.
+fn run_with_owning_coordinator(
+    seed_count: u64,
+    scenario: impl AsyncFn(u64, &Workload, &NodeHandle) -> Result<()> + Sync,
+) {
+    assert_seeds_pass(seed_count, |seed| {
+        run_simulation(seed, async |random| {
+            let mut config = create_node_config();
+            config.freeze_interval = 3600 * SECOND;
+            let cluster = Cluster::start(random, config, 1);
+            let workload = (Workload::create(cluster.clone(), 1, 0).await?).with_split_factor(2);
+            let owner = cluster.choose_gateway().await;
+            (1..3).for_each(|machine| cluster.start_node(machine));
+            update_settings(&workload, json!({"number_of_replicas": 1})).await?;
+            sleep(5 * SECOND).await;
+            let status = cluster.wait_until_green().await?;
+            ensure!(
+                status.shards[0].owner.as_ref() == Some(&status.coordinator)
+                    && owner.is_coordinator(),
+                "incomplete schedule: the coordinator does not own the shard"
+            );
+            scenario(seed, &workload, &owner).await
+        })
+    });
+}
+
+/// Starts a write through `gateway` every 20 ms for `duration`, and waits for all of them.
+async fn send_periodic_writes(workload: &Workload, gateway: &NodeHandle, duration: Duration) {
+    let (end_time, mut writes) = (Instant::now() + duration, Vec::new());
+    while Instant::now() < end_time {
+        writes.push(workload.send_write(gateway));
+        sleep(SECOND / 50).await;
+    }
+    futures::future::join_all(writes).await;
+}
+
+#[test]
+fn lagging_standby_does_not_delay_the_final_flush_of_a_split() {
+    run_with_owning_coordinator(4, async |_, workload, owner| {
+        block_messages(workload, &[1, 2], "Replication", 20 * SECOND);
+        sleep(SECOND).await;
+        let split = async {
+            sleep(SECOND).await;
+            update_settings(workload, json!({"number_of_shards": 2})).await
+        };
+        let (result, ()) = tokio::join!(split, send_periodic_writes(workload, owner, 10 * SECOND));
+        result?;
+        for call in workload.history.lock().summarize_writes() {
+            ensure!(call.is_success && call.latency < 2 * SECOND, "{call:?}");
+        }
+        Ok(())
+    });
+}
+
+/// Each seed starts the partition at another point of the split.
+#[test]
+#[should_panic(expected = "known issue: a write through the majority failed")]
+fn known_issue_coordinator_isolated_in_the_final_flush_of_a_split_fails_a_write() {
+    run_with_owning_coordinator(48, async |seed, workload, owner| {
+        let gateway = find_other_node(workload);
+        let partition = async {
+            drop(workload.update_settings(owner, &json!({"number_of_shards": 2})));
+            sleep(Duration::from_millis(20 * seed)).await;
+            (workload.cluster.network).add_partition(&[0], &[1, 2], LinkFault::Hold, 10 * SECOND);
+        };
+        tokio::join!(partition, send_periodic_writes(workload, &gateway, SECOND));
+        for call in workload.history.lock().summarize_writes() {
+            ensure!(
+                call.is_success,
+                "known issue: a write through the majority failed: {call:?}"
+            );
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn batches_that_are_undecided_at_the_closing_reach_all_children_or_none() {
     run_splittable(4, async |seed, workload| {
