@@ -31,4 +31,4 @@ So does `writes_continue_while_all_gets_of_the_lease_fail` without the request t
 the requests for a view, and now blocks both new paths, with the same limits. The seeded defect is `unconfirmed-commit`.
 
 **Its cost.** Up to 100 GETs a second per node that takes writes. In the simulation (GETs of 10-30 ms, PUTs of 20-80 ms, 1 and 3 nodes, 5 and 500 writes/s), the writes' p50 and p99 were the same with and without the wait.
-Until an upgrade is complete, a gateway that cannot read the store answers its writes with 504.
+Below cluster version 3 the coordinator cannot confirm a round; see [the regression](new-upgrade-gateway-without-store.md).

@@ -143,6 +143,21 @@ impl CommitConfirmation {
 }
 
 impl Gateway {
+    /// Waits for `round` before its write is sent, so that a failure leaves no unknown outcome.
+    ///
+    /// This is for cluster versions below 3, where the coordinator cannot confirm a round whose GET fails.
+    pub(super) async fn confirm_before_sending(&self, round: u64) -> Result<()> {
+        let timeout = self.config.write_timeout;
+        let confirmation = self.commit_confirmation.wait_for_round(round);
+        let result = self.runtime.run_with_timeout(timeout, confirmation).await;
+        result.ok_or_else(|| {
+            Error::unavailable(format!(
+                "the node could not read {LEASE_PATH} and its catalog within {timeout:?}, \
+                 which a write requires until the upgrade is complete"
+            ))
+        })
+    }
+
     /// Fails unless `index` or its descendant existed after the start of a write that has committed.
     ///
     /// `round` was requested at that start. The wait counts toward the timeout of the write's outcome, which began at

@@ -129,6 +129,9 @@ impl Gateway {
         let round = self.commit_confirmation.request_round();
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
+        if self.get_cluster_version() < ClusterVersion::V3 {
+            Box::pin(self.confirm_before_sending(round)).await?;
+        }
         let request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,

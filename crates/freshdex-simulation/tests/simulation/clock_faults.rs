@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::ErrorKind;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
 use freshdex_simulation::catalog_changes::write_rows;
-use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::cluster::{NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
@@ -15,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
 use crate::lease::create_replicated_topology;
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 const SEED_COUNT: u64 = 16;
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -489,6 +491,67 @@ fn write_to_a_deleted_index_is_not_acknowledged_while_gets_of_the_lease_fail() {
             "lost write: it was acknowledged in a deleted index"
         );
         sleep(60 * SECOND).await;
+        Ok(())
+    });
+}
+
+/// Runs `scenario` at cluster version 2, with a gateway whose GETs of the lease record fail for 30 s.
+fn run_upgrade_without_lease_gets(
+    scenario: impl AsyncFn(&Fixture, &NodeHandle) -> Result<()> + Sync,
+) {
+    let config = NodeConfig {
+        max_cluster_version: 2,
+        ..create_node_config()
+    };
+    run_directed_with_config(4, create_replicated_topology(3), &config, async |fixture| {
+        let mut nodes = fixture.workload.cluster.list_gateways().into_iter();
+        let gateway = (nodes.find(|node| !node.is_coordinator())).context("no second node")?;
+        fixture.fail_lease_gets(vec![gateway.process.machine], 30 * SECOND);
+        scenario(fixture, &gateway).await
+    });
+}
+
+#[test]
+fn write_during_an_upgrade_is_refused_while_gets_of_the_lease_fail() {
+    run_upgrade_without_lease_gets(async |fixture, gateway| {
+        let index = fixture.workload.index.clone();
+        let write = gateway.call_node(|node| async move {
+            write_rows(
+                &node,
+                &index,
+                OperationKind::Index,
+                &["key"],
+                &serde_json::json!({}),
+            )
+            .await
+        });
+        let result = write.await.context("the node has stopped")?;
+        let error_kind = result.err().map(|error| error.kind);
+        ensure!(
+            error_kind == Some(ErrorKind::Unavailable),
+            "the write ended with {error_kind:?}"
+        );
+        sleep(30 * SECOND).await;
+        ensure!(
+            fixture.workload.send_write(gateway).await,
+            "a write failed after the fault"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a ready gateway refuses a write")]
+fn known_issue_gateway_without_lease_gets_stays_ready_during_an_upgrade() {
+    run_upgrade_without_lease_gets(async |fixture, gateway| {
+        let is_acknowledged = fixture.workload.send_write(gateway).await;
+        let readiness = gateway.call_node(|node| async move { node.check_readiness() });
+        let readiness = readiness.await.context("the node has stopped")?;
+        ensure!(
+            is_acknowledged || readiness.is_err(),
+            "known issue: a ready gateway refuses a write"
+        );
+        sleep(30 * SECOND).await;
         Ok(())
     });
 }
