@@ -5,7 +5,7 @@
 //! form at the end, at the one path that it names. The run fails if that would drop a later change of the nested form,
 //! or remove a value that the script has read there since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::operation::ScriptError;
 
@@ -48,6 +48,8 @@ pub(crate) struct DottedKeys<'a> {
     changed_keys: BTreeMap<EntryId<'a>, KeyChange<'a>>,
     /// The dotted keys that the script has read.
     read_keys: BTreeMap<EntryId<'a>, ()>,
+    /// The nested entries to which the assignment of a dotted key has been applied.
+    applied_entries: BTreeSet<EntryId<'a>>,
     /// Each key that was read below an array, with the list that it gave and that list's initial elements.
     collected_lists: Vec<(&'a str, Value<'a>, Vec<Value<'a>>)>,
     /// Whether a dotted key is looked up in the assigned objects instead of the stored ones.
@@ -161,6 +163,7 @@ impl<'a> Run<'_, 'a> {
     }
 
     /// Lets `destination`, which receives the objects of `map` or replaces it, inherit its removals of dotted keys.
+    /// A `destination` that already has the stored parent of a key keeps the value.
     pub fn copy_removals(&mut self, map: Value<'a>, destination: Value<'a>) -> ScriptResult<()> {
         let is_map = |value| matches!(value, Value::Map(_) | Value::Source);
         if !is_map(map) || !is_map(destination) {
@@ -168,13 +171,45 @@ impl<'a> Run<'_, 'a> {
         }
         for (key, change) in list_entries(&self.dotted_keys.changed_keys, map) {
             self.heap.count_work(4 * ELEMENT_WORK_BYTES + key.len())?;
-            if change.is_removal && self.find_literal_key(destination, key)?.is_none() {
+            if change.is_removal
+                && self.find_literal_key(destination, key)?.is_none()
+                && !self.has_stored_parent(destination, key, change.path)?
+            {
                 (self.dotted_keys.changed_keys)
                     .entry(create_entry_id(destination, key))
                     .or_insert(change);
             }
         }
         Ok(())
+    }
+
+    /// Cancels the removals of dotted keys from `destination` whose values `map`, a copy of the same object, still has.
+    pub fn cancel_removals(&mut self, map: Value<'a>, destination: Value<'a>) -> ScriptResult<()> {
+        if !matches!(destination, Value::Map(_) | Value::Source) {
+            return Ok(());
+        }
+        for (key, change) in list_entries(&self.dotted_keys.changed_keys, destination) {
+            self.heap.count_work(ELEMENT_WORK_BYTES + key.len())?;
+            if change.is_removal
+                && !(self.dotted_keys.changed_keys).contains_key(&create_entry_id(map, key))
+                && self.has_stored_parent(map, key, change.path)?
+            {
+                (self.dotted_keys.changed_keys).remove(&create_entry_id(destination, key));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `map` has the first component of `key` from the stored object at `path`.
+    fn has_stored_parent(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        path: &str,
+    ) -> ScriptResult<bool> {
+        let name = key.split_once('.').map_or(key, |(name, _)| name);
+        Ok(self.find_stored_path(map, name) == Some(path)
+            && self.find_literal_key(map, name)?.is_some())
     }
 
     /// Lets `destination`, which has received the entries of `map`, inherit its assignments to dotted keys.
@@ -217,7 +252,7 @@ impl<'a> Run<'_, 'a> {
         };
         let entry_id = create_entry_id(map, name);
         self.accesses.record_read(map, name, true);
-        if (self.find_object_path(map)).is_some_and(|path| self.is_dotted_key(path, name))
+        if (self.find_key_path(map, name)).is_some_and(|path| self.is_dotted_key(path, name))
             || self.dotted_keys.changed_keys.contains_key(&entry_id)
         {
             self.dotted_keys.read_keys.insert(entry_id, ());
@@ -273,6 +308,11 @@ impl<'a> Run<'_, 'a> {
             Value::Map(index) => self.dotted_keys.object_paths.get(&index).copied(),
             _ => self.heap.has_version_3().then_some(""),
         }
+    }
+
+    /// Returns the path of the mapped object that `map` is, or from which `putAll` has copied the first component of a dotted `key`.
+    fn find_key_path(&self, map: Value<'a>, key: &'a str) -> Option<&'a str> {
+        (self.find_object_path(map)).or_else(|| self.find_stored_path(map, key.split_once('.')?.0))
     }
 
     /// Splits `key` at its first dot, if a document's key is stored as nested objects there.
@@ -333,7 +373,7 @@ impl<'a> Run<'_, 'a> {
             .dotted_keys
             .changed_keys
             .contains_key(&create_entry_id(map, key));
-        let Some(path) = self.find_object_path(map).filter(|_| !is_changed) else {
+        let Some(path) = self.find_key_path(map, key).filter(|_| !is_changed) else {
             return Ok(None);
         };
         let mut splits = self.list_splits(path, key)?;
@@ -374,9 +414,22 @@ impl<'a> Run<'_, 'a> {
         };
         self.accesses.record_read(map, name, false);
         match parent {
-            Some(parent @ Value::Map(_)) => {
+            Some(mut parent @ Value::Map(_)) => {
                 self.accesses.record_read(parent, remainder, false);
-                self.find_entry(parent, Value::String(remainder))
+                let mut remainder = remainder;
+                let mut value = self.find_entry(parent, Value::String(remainder))?;
+                // `find_entry` does not split a key of a map that the script has created.
+                while value.is_none()
+                    && self.dotted_keys.reads_assigned_objects
+                    && self.find_key_path(parent, remainder).is_none()
+                    && let Some((name, suffix)) = remainder.split_once('.')
+                    && let Some(child @ Value::Map(_)) = self.find_literal_key(parent, name)?
+                {
+                    self.heap.count_work(suffix.len())?;
+                    (parent, remainder) = (child, suffix);
+                    value = self.find_entry(parent, Value::String(remainder))?;
+                }
+                Ok(value)
             }
             Some(list @ Value::List(_)) => {
                 let mut values = Vec::new();
@@ -434,7 +487,7 @@ impl<'a> Run<'_, 'a> {
         if self.accesses.is_recording() {
             self.record_write(map, key, value)?;
         }
-        let Some(path) = self.find_object_path(map) else {
+        let Some(path) = self.find_key_path(map, key) else {
             return Ok(());
         };
         let is_dotted = self.split_key(path, key)?.is_some();
@@ -592,7 +645,9 @@ impl<'a> Run<'_, 'a> {
             let is_scalar = CollectionId::from_value(value).is_none();
             if is_assigned {
                 // Two increments of the stored value have equal results.
-                return Ok(is_same && !(is_scalar && access.literal_read_time > time));
+                let has_stale_read = access.literal_read_time > time
+                    || assignment.was_read && self.dotted_keys.applied_entries.contains(&entry_id);
+                return Ok(is_same && !(is_scalar && has_stale_read));
             }
             if !is_same && self.is_modified_after(map, name, time)? {
                 return Ok(false);
@@ -600,6 +655,7 @@ impl<'a> Run<'_, 'a> {
         }
         self.dotted_keys.copied_keys.remove(&entry_id);
         self.dotted_keys.original_values.insert(entry_id, existing);
+        self.dotted_keys.applied_entries.insert(entry_id);
         self.accesses.record_write(entry_id, time);
         self.store_literal_key(map, name, Some(value))?;
         Ok(true)

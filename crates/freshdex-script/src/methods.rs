@@ -317,6 +317,8 @@ impl<'a> Run<'_, 'a> {
                 let Value::Map(other) = key else {
                     return Err(key.create_cast_error(Type::Map));
                 };
+                self.cancel_removals(Value::Map(other), map)?;
+                self.copy_removals(Value::Map(other), map)?;
                 for (key, value) in self.heap.maps[other].content.clone() {
                     self.heap.count_work(ELEMENT_WORK_BYTES)?;
                     let stored_path = self.find_stored_path(Value::Map(other), key);
@@ -325,7 +327,6 @@ impl<'a> Run<'_, 'a> {
                         self.track_copy(map, key, path);
                     }
                 }
-                self.copy_removals(Value::Map(other), map)?;
                 self.copy_assignments(Value::Map(other), map)?;
             }
             (Method::Remove, Value::Map(_) | Value::Source) => {

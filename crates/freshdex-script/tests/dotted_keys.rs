@@ -193,6 +193,82 @@ fn dotted_key_reads_a_replaced_object_only_to_move_its_value() {
     check_cases(&json!({"a": {"i": {"x": 1}}}), &cases);
 }
 
+/// Runs each script after a copy of the source into `m`. A case has the expected value of `a.x`.
+fn check_copy_cases(cases: &[(&str, Option<i32>)]) {
+    for (script, x) in cases {
+        let script = format!("def m = [:]; m.putAll($); {script}");
+        let expected = x.map_or(json!({"a": {"y": 2}}), |x| json!({"a": {"x": x, "y": 2}}));
+        check_cases(&json!({"a": {"x": 1, "y": 2}}), &[(&script, expected)]);
+    }
+}
+
+#[test]
+fn earlier_copy_restores_a_removed_dotted_key() {
+    check_copy_cases(&[
+        ("$.remove('a.x'); $ = m", Some(1)),
+        ("$.remove('a.x'); $.putAll(m)", Some(1)),
+        ("$.remove('a.x'); $.clear(); $.putAll(m)", Some(1)),
+        ("$.remove('a.x'); m.putAll($); $ = m", Some(1)),
+        ("$.remove('a.x'); m = [:]; m.putAll($); $.putAll(m)", None),
+        ("$.remove('a.x'); m.clear(); m.putAll($); $ = m", None),
+        ("$.remove('a.x'); m.remove('a'); $.putAll(m)", None),
+        ("$.remove('a.x'); m.remove('a.x'); $ = m", None),
+        ("$.remove('a.x'); $.putAll($)", None),
+    ]);
+}
+
+#[test]
+fn dotted_key_of_a_copy_addresses_the_stored_value() {
+    check_copy_cases(&[
+        ("m['a.x'] = 5; $ = m", Some(5)),
+        ("m['a.x'] += 5; $ = m", Some(6)),
+        ("m['a.x'] += 5; $.putAll(m)", Some(6)),
+        ("m.putAll(['a.x': 5]); $.clear(); $.putAll(m)", Some(5)),
+        ("m['a.x'] = 5", Some(1)),
+        ("m.putIfAbsent('a.x', 0); $.putAll(m)", Some(1)),
+        ("m.remove('a.x'); $ = m", None),
+        ("m.remove('a.x'); $.clear(); $.putAll(m)", None),
+        ("m.remove('a.x'); $.putAll(m)", Some(1)),
+        ("m.remove('a.x')", Some(1)),
+    ]);
+    let cases = [
+        (
+            "$.b = [:]; $.b.putAll($.a); $.b['i.x'] = 5",
+            json!({"a": {"i": {"x": 1}}, "b": {"i": {"x": 5}}}),
+        ),
+        (
+            "$.b = [:]; $.b.putAll($.a); $.b.remove('i.x')",
+            json!({"a": {"i": {"x": 1}}, "b": {}}),
+        ),
+    ];
+    check_cases(&json!({"a": {"i": {"x": 1}}}), &cases);
+}
+
+#[test]
+fn increments_through_two_dotted_spellings_conflict() {
+    let cases = [
+        ("$['a.i.x'] += 1; $.a['i.x'] += 1", Value::Null),
+        ("$.a['i.x'] += 1; $['a.i.x'] += 1", Value::Null),
+        ("$['a.i.x'] = 3; $.a['i.x'] += 1", Value::Null),
+        (
+            "$['a.i.x'] = 3; $.a['i.x'] = 3",
+            json!({"a": {"i": {"x": 3}}}),
+        ),
+    ];
+    check_cases(&json!({"a": {"i": {"x": 2}}}), &cases);
+}
+
+#[test]
+fn dotted_key_sees_a_descendant_of_an_assigned_object() {
+    let cases = [
+        ("$.a = ['i': ['x': 7]]; $.putIfAbsent('a.i.x', 0)", 7),
+        ("$.a = ['i': [:]]; $.putIfAbsent('a.i.x', 0)", 0),
+        ("$.a = [:]; $.a.i = [:]; $.a.i.x = $['a.i.x']", 1),
+    ];
+    let cases = cases.map(|(script, x)| (script, json!({"a": {"i": {"x": x}}})));
+    check_cases(&json!({"a": {"i": {"x": 1}}}), &cases);
+}
+
 /// Adds the values of `value` by their paths. A dotted key replaces the nested form.
 fn collect_values(value: &Value, path: &str, values: &mut BTreeMap<String, Value>) {
     match value {
