@@ -5,7 +5,7 @@
 | Script | Result | Cause | Fix |
 |---|---|---|---|
 | `ctx._source.remove('size.width'); ctx._source = copy` | The value stayed removed | The new source inherited every removal | A map that already has the stored parent inherits no removal, and `putAll` of an earlier copy cancels one |
-| `copy['size.width'] = 5; ctx._source = copy` | Both values were stored. `remove` and `putIfAbsent` missed the stored one | Only a stored map had dotted keys | A key whose first component `putAll` has copied from a mapped object is a dotted key |
+| `copy['size.width'] = 5; ctx._source = copy` | Both values were stored. `remove` and `putIfAbsent` missed the stored one | Only a stored map had dotted keys | A key whose first component `putAll` has copied from a mapped object is a dotted key, also after an assignment to that component |
 | `ctx._source['a.b.c'] += 1; ctx._source.a['b.c'] += 1` | One increment was lost | Equal results were no conflict | 400, if a key that was read sets a scalar that another dotted key has set |
 | `ctx._source.user = params.user; ctx._source.putIfAbsent('user.address.zip', 0)` | 400 | The remainder of the key was looked up only literally in the assigned map | The lookup descends into its maps |
 

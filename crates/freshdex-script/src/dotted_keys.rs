@@ -44,6 +44,8 @@ pub(crate) struct DottedKeys<'a> {
     original_values: BTreeMap<EntryId<'a>, Option<Value<'a>>>,
     /// The entries that `putAll` has copied from a stored object, with the path of that.
     copied_keys: BTreeMap<EntryId<'a>, &'a str>,
+    /// The subset of `copied_keys` that are mapped objects in a new map. An entry remains after an assignment to it.
+    copied_objects: BTreeMap<EntryId<'a>, &'a str>,
     /// The dotted keys that the script has set or removed.
     changed_keys: BTreeMap<EntryId<'a>, KeyChange<'a>>,
     /// The dotted keys that the script has read.
@@ -145,7 +147,12 @@ impl<'a> Run<'_, 'a> {
 
     /// Is called after `putAll` has set `key` of `map` to an entry of the stored object at `path`.
     pub fn track_copy(&mut self, map: Value<'a>, key: &'a str, path: &'a str) {
-        (self.dotted_keys.copied_keys).insert(create_entry_id(map, key), path);
+        let entry_id = create_entry_id(map, key);
+        self.dotted_keys.copied_keys.insert(entry_id, path);
+        if self.find_object_path(map).is_none() && self.find_child_path(path, key).is_some() {
+            self.dotted_keys.copied_objects.insert(entry_id, path);
+            self.dotted_keys.original_values.remove(&entry_id);
+        }
     }
 
     /// Gives the map at `copy_index` the recorded state of the map at `index`.
@@ -310,9 +317,16 @@ impl<'a> Run<'_, 'a> {
         }
     }
 
-    /// Returns the path of the mapped object that `map` is, or from which `putAll` has copied the first component of a dotted `key`.
+    /// Returns the path of the mapped object that `map` is, or from which `putAll` has copied the first component of `key`.
     fn find_key_path(&self, map: Value<'a>, key: &'a str) -> Option<&'a str> {
-        (self.find_object_path(map)).or_else(|| self.find_stored_path(map, key.split_once('.')?.0))
+        self.find_object_path(map).or_else(|| {
+            let name = key.split_once('.').map_or(key, |(name, _)| name);
+            (self
+                .dotted_keys
+                .copied_objects
+                .get(&create_entry_id(map, name)))
+            .copied()
+        })
     }
 
     /// Splits `key` at its first dot, if a document's key is stored as nested objects there.
