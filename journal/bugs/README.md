@@ -206,7 +206,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Import proposed mappings that the server refuses](new-import-refuses-own-proposal.md)
 - [An import over a slow link stopped with 408](new-import-slow-uplink.md)
 - [The failing WAL uploads of one index stopped the writes of all indexes](new-index-holds-all-permits.md)
-- [A write gets 504 when a partitioned coordinator flushes its shard](new-isolated-flush-fails-write.md)
+- [A write gets 504 when a partitioned coordinator flushes its shard (open for the final flush of a split)](new-isolated-flush-fails-write.md)
 - [The default values of Java's high-level client were refused](new-java-default-requests.md)
 - [Two ordinary kills quarantined an index that its node was serving](new-kills-quarantine-serving-index.md)
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
@@ -310,7 +310,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
-- [A stall of only the lease's key stops all searches](new-stalled-lease-key.md)
+- [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
 - [A standby could not prove the loss of overlapping batches](new-standby-position-lags.md)
 - [A node that started during a store outage accepted connections and answered none](new-starting-node-hangs.md)
@@ -343,6 +343,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
+- [During an upgrade, a gateway that cannot read the store takes no writes (open)](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
