@@ -167,7 +167,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Documents at the limits of size and depth failed](new-documents-at-their-limits.md)
 - [A script's dotted key also changed another member with the same object](new-dotted-key-alters-shared-object.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
+- [Dotted keys lost values in copies of the source and across spellings](new-dotted-key-in-copied-source.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
+- [Three valid scripts with dotted keys are refused (open)](new-dotted-key-needless-refusals.md)
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
 - [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
