@@ -27,16 +27,16 @@ pub async fn read_stored_rows(
             request.scripted_keys.contains(key),
         ))
     });
+    keys.extend(request.optional_keys.difference(&request.keys).cloned());
     let needs_sources = request.needs_whole_sources || !request.member_names.is_empty();
-    let includes = Vec::from_iter(
-        (request.member_names.iter())
-            .filter(|_| !request.needs_whole_sources)
-            .cloned(),
-    );
+    let includes = Vec::from_iter(request.get_read_members().into_iter().flatten().cloned());
     let mut source_count = if needs_sources { keys.len() } else { 0 };
     let (mut documents, credit) = loop {
         match read_sources(api, index, &keys[..source_count], &includes).await? {
             Some(sources) => break sources,
+            None if source_count > request.keys.len() => {
+                source_count = (source_count + request.keys.len()) / 2
+            }
             None => source_count /= 2,
         }
     };

@@ -297,7 +297,7 @@ async fn prepare_index(
         batch.new_fields.use_stored_rows(None);
         return Err(Error::outdated_definition(&index.definition.name).into());
     }
-    if let (Ok(index), Some(request)) = (&index, &batch.new_fields.take_row_request()) {
+    if let (Ok(index), Some(request)) = (&index, &batch.take_row_request()) {
         let read_rows = |index| async move {
             match read_stored_rows(api, &index, request).await {
                 Ok(stored_rows) => Ok(stored_rows),

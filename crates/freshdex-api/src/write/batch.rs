@@ -21,7 +21,7 @@ use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 use super::dry_run::{ItemRequest, UpsertResult};
 use super::new_fields::NewFields;
 use super::update::{EncodingResult, UpdateForm, encode_update};
-use super::{Action, ActionMetadata, ItemDecisions};
+use super::{Action, ActionMetadata, ItemDecisions, RowRequest};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
 
@@ -136,6 +136,16 @@ impl Batch {
             decisions.start_parse(&definition.schema);
             self.new_fields.decisions = decisions;
         }
+    }
+
+    /// Returns the rows that must be read before the batch is parsed again.
+    pub fn take_row_request(&mut self) -> Option<RowRequest> {
+        let mut key_start = 0;
+        let item_keys = self.items.iter().map(|item| {
+            let key_end = item.key_end as usize;
+            &self.keys[std::mem::replace(&mut key_start, key_end)..key_end]
+        });
+        self.new_fields.take_row_request(item_keys)
     }
 
     pub fn writes_to(&self, index_name: &str) -> bool {

@@ -11,7 +11,7 @@ use freshdex_core::json::{JsonReader, JsonValue};
 
 use super::Action;
 use super::dry_run::{Evaluation, ItemRequest, Outcome, UpdateParts, UpsertResult};
-use super::script_results::RowHash;
+use super::script_results::ExpectedRow;
 use crate::error::ApiError;
 
 /// The result of an item that had an unmapped value.
@@ -80,8 +80,8 @@ pub struct ItemDecisions {
     expected_schema: Option<Box<Schema>>,
     /// Those of the current parse.
     tentative: BTreeMap<usize, Decision>,
-    /// The hash of the row after each script that precedes a new field of one of its objects.
-    pub(super) row_hashes: BTreeMap<usize, RowHash>,
+    /// The hash of the row after each script whose result a new field can change.
+    pub(super) row_hashes: BTreeMap<usize, ExpectedRow>,
 }
 
 impl ItemDecisions {

@@ -120,11 +120,12 @@ pub(super) struct Evaluation {
     pub outcome: Outcome,
     new_state: RowState,
     has_failed_script: bool,
+    is_written: bool,
 }
 
 impl Evaluation {
-    /// Returns a hash of the row after the item.
-    pub fn hash_row(&self, schema: &Schema) -> RowHash {
+    /// Returns a hash of the row after the item, or of its `member_names`.
+    pub fn hash_row(&self, schema: &Schema, member_names: Option<&BTreeSet<String>>) -> RowHash {
         let source = match &self.new_state {
             _ if matches!(self.outcome, Outcome::Refused) => return RowHash::NotApplied,
             _ if self.has_failed_script => return RowHash::Failed,
@@ -134,9 +135,11 @@ impl Evaluation {
                 .and_then(JsonValue::parse_source)
                 .ok(),
         };
-        source.map_or(RowHash::Unknown, |source| {
-            RowHash::Known(hash_source(schema, &source))
-        })
+        match source.map(|source| hash_source(schema, source, member_names)) {
+            None => RowHash::Unknown,
+            Some(hash) if self.is_written => RowHash::Written(hash),
+            Some(hash) => RowHash::Unchanged(hash),
+        }
     }
 
     /// Returns whether there is no row after the item.
@@ -161,6 +164,8 @@ pub(super) struct DryRun {
     growth_bytes: usize,
     is_budget_exceeded: bool,
     work_bytes: usize,
+    /// Replaces `work_bytes` for the items of [`RowRequest::optional_keys`].
+    optional_work_bytes: usize,
     /// The limit of `work_bytes` for the last evaluated item.
     max_work_bytes: usize,
     /// Whether the limits have kept the script of that item from running.
@@ -220,6 +225,7 @@ impl DryRun {
             growth_bytes: 0,
             is_budget_exceeded: false,
             work_bytes: 0,
+            optional_work_bytes: 0,
             max_work_bytes: MAX_WORK_BYTES,
             has_skipped_script: false,
         }
@@ -230,10 +236,19 @@ impl DryRun {
         self.max_work_bytes = MAX_WORK_BYTES
             + priority.map_or(0, |&priority| priority as usize * PRIORITY_WORK_BYTES);
         self.has_skipped_script = false;
-        self.evaluate_known_row(schema, item).unwrap_or(Evaluation {
+        let evaluation = if self.stored_rows.request.keys.contains(item.key) {
+            self.evaluate_known_row(schema, item)
+        } else {
+            let work_bytes = std::mem::replace(&mut self.work_bytes, self.optional_work_bytes);
+            let evaluation = self.evaluate_known_row(schema, item);
+            self.optional_work_bytes = std::mem::replace(&mut self.work_bytes, work_bytes);
+            evaluation
+        };
+        evaluation.unwrap_or(Evaluation {
             outcome: Outcome::Unknown,
             new_state: RowState::Unknown,
             has_failed_script: false,
+            is_written: false,
         })
     }
 
@@ -330,6 +345,14 @@ impl DryRun {
             .is_some_and(|(index, _)| *index == item_index)
     }
 
+    /// Returns the source of `key` after its last recorded item. It is empty without such an item or a known row.
+    pub fn get_recorded_source(&self, key: &str) -> Bytes {
+        match self.states.get(key) {
+            Some((_, RowState::Exists(row))) => row.source_json.clone(),
+            _ => Bytes::new(),
+        }
+    }
+
     fn get_state(&self, key: &str) -> RowState {
         match (self.states.get(key), self.stored_rows.documents.get(key)) {
             (Some((_, state)), _) => state.clone(),
@@ -372,6 +395,7 @@ impl DryRun {
                 outcome: Outcome::Refused,
                 new_state: state.clone(),
                 has_failed_script: false,
+                is_written: false,
             })
         };
         let body = match item.action {
@@ -391,6 +415,7 @@ impl DryRun {
         };
         let has_row = row.is_some();
         let has_failed_script = matches!(change, Change::ScriptFailure);
+        let is_written = matches!(change, Change::Delete | Change::Write { .. });
         let (written_json, new_state) = match change {
             Change::None | Change::ScriptFailure => ("{}".to_owned(), state),
             Change::Noop { patch_json } => (patch_json, state),
@@ -422,6 +447,7 @@ impl DryRun {
             },
             new_state,
             has_failed_script,
+            is_written,
         })
     }
 

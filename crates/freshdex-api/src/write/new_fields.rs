@@ -20,7 +20,7 @@ use freshdex_script::Script;
 use super::batch::SourceError;
 use super::decisions::{Decision, ItemDecisions};
 use super::dry_run::{DryRun, Evaluation, ItemRequest, Outcome, StoredRows, UpdateParts};
-use super::script_results::{RowHash, ScriptResults};
+use super::script_results::{ExpectedRow, RowHash, ScriptResults};
 use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
 use super::{Action, InlineScript, RowRequest};
 
@@ -39,6 +39,8 @@ pub struct NewFields {
     pub ignores_prediction: bool,
     /// The position of the current item in its request.
     pub(super) item_position: usize,
+    /// The position of the current item in its batch.
+    item_index: usize,
     pub(super) decisions: ItemDecisions,
     extended_schema: Option<Box<Schema>>,
     /// One element per item that adds a field.
@@ -78,18 +80,31 @@ impl NewFields {
         Some(self.dry_run.as_ref()?.stored_rows.clone())
     }
 
-    /// Returns the request, unless the stored rows satisfy it.
-    pub fn take_row_request(&mut self) -> Option<RowRequest> {
+    /// Returns the request, unless the stored rows satisfy it. `item_keys` has the key of each item of the batch.
+    pub(super) fn take_row_request<'a>(
+        &mut self,
+        item_keys: impl Iterator<Item = &'a str>,
+    ) -> Option<RowRequest> {
         let previous = (self.dry_run.as_ref()).map(|dry_run| &dry_run.stored_rows.request);
         let keys = (self.script_results.list_affected_runs()).map(|run| run.key.clone());
-        self.row_request.as_mut()?.keys.extend(keys);
-        (self.row_request).take_if(|request| !request.keys.is_empty() && previous != Some(request))
+        let request = self.row_request.as_mut()?;
+        request.keys.extend(keys);
+        (request.optional_keys).extend(self.script_results.list_candidate_keys(item_keys));
+        (self.row_request).take_if(|request| request.has_keys() && previous != Some(request))
     }
 
     /// Is called once the cluster has received `documents`. The next parse then keeps the results of this one.
     pub fn confirm_decisions(&mut self) {
-        let hashes = (self.script_results.list_affected_runs())
-            .filter_map(|run| Some((run.item_position, run.row_hash?)));
+        let member_names = (self.dry_run.as_ref())
+            .and_then(|dry_run| dry_run.stored_rows.request.get_read_members().cloned())
+            .map(Arc::new);
+        let hashes = (self.script_results.list_affected_runs()).filter_map(|run| {
+            let expected = ExpectedRow {
+                hash: run.row_hash?,
+                member_names: member_names.clone(),
+            };
+            Some((run.item_position, expected))
+        });
         self.decisions.row_hashes.extend(hashes);
         self.decisions.confirm_parse(self.extended_schema.take());
     }
@@ -159,7 +174,7 @@ impl NewFields {
         };
         request.add_script(schema, item, script);
         if !script.names_only_leaves(schema) {
-            (self.script_results).add_script(self.item_position, item.key, script);
+            (self.script_results).add_script(self.item_position, item, script);
         }
     }
 
@@ -170,8 +185,9 @@ impl NewFields {
         item: ItemRequest<'_>,
         evaluation: &Evaluation,
     ) -> Result<(), SourceError> {
-        if let Some(&expected) = self.decisions.row_hashes.get(&self.item_position)
-            && (expected == RowHash::Unknown || evaluation.hash_row(schema) != expected)
+        if let Some(expected) = self.decisions.row_hashes.get(&self.item_position)
+            && (expected.hash == RowHash::Unknown
+                || evaluation.hash_row(schema, expected.member_names.as_deref()) != expected.hash)
         {
             let reason = format!(
                 "[{}]: the script was not applied, because a later item of the bulk has mapped a field of an object that it uses, which can change its result for a dotted key; repeat it",
@@ -191,6 +207,7 @@ impl NewFields {
         result: EncodingResult,
         encode: ItemEncoder<'_>,
     ) -> Result<UpdateForm, SourceError> {
+        self.item_index = item.index;
         let is_mapped = result.is_ok();
         let has_unmapped_value = is_unmapped(&result);
         let was_refused = matches!(
@@ -308,13 +325,7 @@ impl NewFields {
                     dry_run.evaluate_item(self.extended_schema.as_deref().unwrap_or(schema), item);
             }
             let schema = self.extended_schema.as_deref().unwrap_or(schema);
-            let run = self.script_results.find_current_run(self.item_position);
-            let row_hash = run.is_some().then(|| evaluation.hash_row(schema));
-            dry_run.record_item(item, evaluation);
-            // Without a dotted key, the fields of later items cannot change the result.
-            if let Some(run) = run.filter(|_| dry_run.dotted_rows.contains(item.key)) {
-                run.row_hash = row_hash;
-            }
+            (self.script_results).record_item(schema, item, evaluation, dry_run);
         }
         if let Some(decision) = decision {
             self.decisions.record_decision(self.item_position, decision);
@@ -462,8 +473,7 @@ impl NewFields {
         })?;
         self.mappings_bytes = mappings_bytes;
         if !new_fields.is_empty() {
-            self.script_results
-                .add_fields(self.item_position, &new_fields);
+            self.script_results.add_fields(self.item_index, &new_fields);
             self.documents.push(new_fields);
         }
         Ok(value)

@@ -16,6 +16,9 @@ const MAX_READ_MEMBER_COUNT: usize = 64;
 #[derive(Clone, Default, PartialEq)]
 pub struct RowRequest {
     pub keys: BTreeSet<String>,
+    /// Rows that are only searched for dotted keys, unless they are in `keys` too. They never displace one of `keys` from
+    /// the limits of the read or of the dry run.
+    pub optional_keys: BTreeSet<String>,
     /// Those of `keys` that a script with an unmapped value changes. Their sources are read first.
     pub scripted_keys: BTreeSet<String>,
     /// Those of `keys` whose sources precede even those.
@@ -30,6 +33,15 @@ pub struct RowRequest {
 }
 
 impl RowRequest {
+    pub(super) fn has_keys(&self) -> bool {
+        !self.keys.is_empty() || !self.optional_keys.is_empty()
+    }
+
+    /// Returns the members to read, or `None` for all.
+    pub fn get_read_members(&self) -> Option<&BTreeSet<String>> {
+        (!self.needs_whole_sources).then_some(&self.member_names)
+    }
+
     /// Raises the priority of the row of `item`, whose script the dry run has skipped, if that is likely to add a field.
     pub(super) fn add_skipped_script(
         &mut self,

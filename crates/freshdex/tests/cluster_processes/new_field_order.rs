@@ -452,8 +452,7 @@ async fn compare_bulk_with_single_requests(items: &[String], last_items: &[Strin
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bulk has another result")]
-async fn known_issue_later_field_does_not_turn_a_noop_into_an_update() {
+async fn later_field_does_not_turn_a_noop_into_an_update() {
     let items = [
         format_item("index", 1, json!({"a.x": null})),
         format_item(
@@ -468,8 +467,7 @@ async fn known_issue_later_field_does_not_turn_a_noop_into_an_update() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bulk has another result")]
-async fn known_issue_script_does_not_see_a_document_that_a_later_field_has_nested() {
+async fn script_does_not_see_a_document_that_a_later_field_has_nested() {
     let document = format_item("index", 1, json!({"a.x": [], "stock": 1}));
     let script = format_item(
         "update",
@@ -477,6 +475,64 @@ async fn known_issue_script_does_not_see_a_document_that_a_later_field_has_neste
         json!({"script": "$.stock = $.a == null ? 2 : 3"}),
     );
     compare_bulk_with_single_requests(&[document], &[script])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn script_after_a_new_field_is_refused_only_if_its_result_differs() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let rule = json!({"match": "raw", "mapping": {"type": "object", "dynamic": false}});
+    let body = json!({"mappings": {"dynamic_templates": [{"raw": rule}]}});
+    let check = "$.stock = $.a.b == null ? 2 : 3";
+    let cases = [
+        (json!({"b.x": null}), check, 429),
+        (json!({"b.x": null}), "$.stock = $.a == null ? 2 : 3", 200),
+        (json!({"b.x": 1}), check, 200),
+        (json!({"b": {"x": null}}), check, 200),
+    ];
+    for (number, (object, script, status)) in cases.into_iter().enumerate() {
+        let name = format!("shop-{number}");
+        (client.send_request(Method::PUT, &format!("/{name}"), &body)).await?;
+        let source = json!({"a": object, "stock": 0, "title": "x"});
+        client.post_json(&format!("/{name}/_doc/1"), source).await?;
+        // The patch nests the stored key, and `raw` causes a second read with all members.
+        let items = [
+            format_item("update", 1, json!({"doc": {"stock": 1}})),
+            format_item("index", 2, json!({"a": {"b": {"y": 5}, "raw": {"z": 1}}})),
+            format_item("update", 1, json!({"script": script})),
+        ];
+        let statuses = send_bulk(client, &name, &items.concat()).await?;
+        assert_eq!(statuses, [200, 201, status], "{object} {script}");
+        assert_eq!(send_bulk(client, &name, &items[2]).await?, [200]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bulk has another result")]
+async fn known_issue_later_field_does_not_refuse_a_document_with_both_spellings() {
+    let document = format_item("index", 1, json!({"a.x": null, "a": {"x": []}}));
+    compare_bulk_with_single_requests(&[document], &[])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bulk has another result")]
+async fn known_issue_script_beyond_the_limits_does_not_see_a_key_that_a_patch_has_nested() {
+    let script = json!({"script": "$.stock = $.a == null ? 2 : 3"});
+    let large = json!({"a": {}, "stock": 1, "text": " ".repeat(4 << 20)});
+    let mut items = vec![format_item("index", "large", large)];
+    items.extend(
+        (2..22).map(|stock| format_item("update", "large", json!({"doc": {"stock": stock}}))),
+    );
+    items.push(format_item("index", 1, json!({"stock": 1})));
+    items.push(format_item("update", 1, json!({"doc": {"a.x": []}})));
+    let scripts = ["large", "1"].map(|key| format_item("update", key, script.clone()));
+    compare_bulk_with_single_requests(&items, &scripts)
         .await
         .unwrap();
 }
