@@ -1,14 +1,18 @@
 //! Reads the rows that decide which values of a batch's updates are mapped.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshdex_core::operation::{Condition, OperationKind, encode_operation, set_semantics_version};
+use freshdex_core::operation::{
+    Condition, Extension, OperationKind, OperationResult, OperationStatus, encode_operation,
+    set_semantics_version,
+};
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::{Error, ErrorKind, Result, Version};
 use freshdex_flow::Credit;
+use freshdex_script::{Script, ScriptCall};
 
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
@@ -47,13 +51,16 @@ pub async fn read_stored_rows(
     documents.extend(read_documents(api, index, &keys[source_count..], filter).await?);
     let missing_keys = (keys.iter().zip(&documents))
         .filter(|(_, document)| request.needs_deletes && document.is_none())
-        .map(|(key, _)| key.clone());
-    let missing_keys = Vec::from_iter(missing_keys);
+        .map(|(key, _)| key.as_str());
+    let mut missing_keys = BTreeSet::from_iter(missing_keys);
+    let mut deleted_versions = read_deleted_versions(api, index, &missing_keys).await?;
+    missing_keys.retain(|&key| !deleted_versions.contains_key(key));
+    deleted_versions.extend(read_conflicting_versions(api, index, request, &missing_keys).await?);
     Ok(Arc::new(StoredRows {
         index_id: index.id,
         read_millis: jiff::Timestamp::now().as_millisecond(),
         request: request.clone(),
-        deleted_versions: read_deleted_versions(api, index, missing_keys).await?,
+        deleted_versions,
         documents: keys.into_iter().zip(documents).collect(),
         _credit: credit,
         growth_credit: api.response_budget.create_credit(None).into(),
@@ -122,42 +129,97 @@ fn convert_timeout(error: Error) -> Error {
 async fn read_deleted_versions(
     api: &Api,
     index: &Index,
-    keys: Vec<String>,
+    keys: &BTreeSet<&str>,
 ) -> Result<BTreeMap<String, u64>> {
-    if keys.is_empty() {
+    let probes = keys.iter().map(|&key| (key, ())).collect();
+    let condition = Condition::IfSequenceNumber(Version::MAX);
+    let results = send_probes(api, index, probes, |output, key, ()| {
+        encode_operation(output, OperationKind::Update, condition, key, |_| Ok(()))
+    });
+    Ok((results.await?.into_iter())
+        .map(|((key, ()), result)| (key.to_owned(), result.document_version))
+        .filter(|&(_, version)| version > 0)
+        .collect())
+}
+
+/// Returns a lower bound for the `_version` of each remembered delete of `keys` that an upsert of `request` conflicts with.
+/// An owner of an earlier release reports no version, but checks the condition of an upsert whose script changes nothing.
+async fn read_conflicting_versions(
+    api: &Api,
+    index: &Index,
+    request: &RowRequest,
+    keys: &BTreeSet<&str>,
+) -> Result<BTreeMap<String, u64>> {
+    let probes = Vec::from_iter(
+        (request.upsert_conditions.iter())
+            .map(|((key, version), &condition)| (key.as_str(), (*version, condition)))
+            .filter(|(key, _)| keys.contains(key)),
+    );
+    if probes.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let mut keys_by_shard = BTreeMap::<_, Vec<_>>::new();
-    for key in keys {
-        keys_by_shard
-            .entry(index.definition.route_key(&key))
+    let script = Script::compile_text("ctx.op = 'noop'").expect("the script is valid");
+    let call = ScriptCall {
+        runs_on_upsert: true,
+        ..script.create_call("{}", 0)
+    };
+    let extension = Extension {
+        script: &call.encode_call(),
+        source_filter: None,
+    };
+    let results = send_probes(api, index, probes, |output, key, (_, condition)| {
+        let offset = output.len();
+        encode_operation(output, OperationKind::Upsert, condition, key, |encoder| {
+            encoder.start_upsert_document();
+            Ok::<(), Error>(())
+        })?;
+        extension.append_to(output, offset);
+        Ok(())
+    });
+    let mut versions = BTreeMap::new();
+    for ((key, (version, _)), result) in results.await? {
+        if result.status == OperationStatus::VersionConflict {
+            // The probes of a key are in ascending order of `version`.
+            versions.insert(key.to_owned(), version);
+        }
+    }
+    Ok(versions)
+}
+
+/// Commits the operation that `encode` writes for each key and argument of `probes`, which must change no row. Returns each
+/// probe with its result, in the same order for equal keys.
+async fn send_probes<'a, T: Copy>(
+    api: &Api,
+    index: &Index,
+    probes: Vec<(&'a str, T)>,
+    encode: impl Fn(&mut Vec<u8>, &str, T) -> Result<()>,
+) -> Result<Vec<((&'a str, T), OperationResult)>> {
+    if probes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut probes_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for probe in probes {
+        probes_by_shard
+            .entry(index.definition.route_key(probe.0))
             .or_default()
-            .push(key);
+            .push(probe);
     }
     let semantics = api.service.get_cluster_version().get_semantics();
-    let condition = Condition::IfSequenceNumber(Version::MAX);
     let mut shards = Vec::new();
-    for (&shard_id, keys) in &keys_by_shard {
+    for (&shard_id, probes) in &probes_by_shard {
         let mut encoded = Vec::new();
-        for key in keys {
+        for &(key, argument) in probes {
             let offset = encoded.len();
-            encode_operation(&mut encoded, OperationKind::Update, condition, key, |_| {
-                Ok::<(), Error>(())
-            })?;
+            encode(&mut encoded, key, argument)?;
             set_semantics_version(&mut encoded, offset, semantics);
         }
         shards.push(ShardOperations {
             shard_id,
-            operation_count: keys.len() as u32,
+            operation_count: probes.len() as u32,
             encoded: encoded.into(),
         });
     }
     let results = (api.service.write_batch(index, shards).await).map_err(convert_timeout)?;
-    let versions = results
-        .into_iter()
-        .flatten()
-        .map(|result| result.document_version);
-    Ok((keys_by_shard.into_values().flatten().zip(versions))
-        .filter(|&(_, version)| version > 0)
-        .collect())
+    let probes = probes_by_shard.into_values().flatten();
+    Ok(probes.zip(results.into_iter().flatten()).collect())
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use freshdex_core::document::check_document_size;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::NewField;
-use freshdex_core::operation::Condition;
+use freshdex_core::operation::{Condition, SemanticsVersion};
 use freshdex_core::{Error, ErrorKind, Result, Schema};
 use freshdex_script::Script;
 
@@ -21,7 +21,10 @@ use super::batch::SourceError;
 use super::decisions::{Decision, ItemDecisions};
 use super::dry_run::{DryRun, Evaluation, ItemRequest, Outcome, StoredRows, UpdateParts};
 use super::script_results::{ExpectedRow, RowHash, ScriptResults};
-use super::update::{EncodingResult, UpdateForm, create_prediction_error, validate_document};
+use super::update::{
+    EncodingResult, UpdateForm, create_prediction_error, find_min_conflicting_version,
+    validate_document,
+};
 use super::{Action, InlineScript, RowRequest};
 
 /// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
@@ -281,7 +284,14 @@ impl NewFields {
             Some(Outcome::Refused) => encode_mapped_parts(
                 self.extended_schema.as_deref().unwrap_or(schema),
                 item,
-                UpdateForm::from_failing_condition(item.condition),
+                match find_probed_version(item) {
+                    Some(_) if evaluation.as_ref().is_some_and(Evaluation::is_row_missing) => {
+                        UpdateForm::ConditionOnly {
+                            min_conflicting_version: 0,
+                        }
+                    }
+                    _ => UpdateForm::from_failing_condition(item.condition),
+                },
                 encode,
             )?,
             Some(Outcome::Applied {
@@ -402,6 +412,9 @@ impl NewFields {
             return false;
         }
         request.keys.insert(item.key.to_owned());
+        if let Some(version) = find_probed_version(item) {
+            (request.upsert_conditions).insert((item.key.to_owned(), version), item.condition);
+        }
         request
             .scripted_keys
             .extend(parts.script.map(|_| item.key.to_owned()));
@@ -501,6 +514,16 @@ fn collect_scalars<'a>(
         }
         _ => scalars.entry(path.to_owned()).or_default().push(value),
     }
+}
+
+/// Returns the lowest `_version` that `item` conflicts with, if it is an upsert with an external version whose owner may
+/// run an earlier release. That reports the version 0 for a remembered delete, also in a conflict.
+fn find_probed_version(item: ItemRequest<'_>) -> Option<u64> {
+    find_min_conflicting_version(item.condition).filter(|_| {
+        item.semantics < SemanticsVersion::V3
+            && JsonValue::parse_source(item.source)
+                .is_ok_and(|body| UpdateParts::from_body(&body, item).upsert.is_some())
+    })
 }
 
 fn has_script(item: ItemRequest<'_>) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
+use freshdex_core::operation::Condition;
 use freshdex_script::Script;
 
 use super::dry_run::{ItemRequest, RowPriority, UpdateParts};
@@ -30,6 +31,9 @@ pub struct RowRequest {
     pub needs_whole_sources: bool,
     /// Whether the versions of remembered deletes can decide what an item writes.
     pub needs_deletes: bool,
+    /// During an upgrade, the condition of each upsert with an external version, by its key and the lowest `_version`
+    /// that it conflicts with.
+    pub upsert_conditions: BTreeMap<(String, u64), Condition>,
 }
 
 impl RowRequest {

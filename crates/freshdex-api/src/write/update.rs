@@ -46,19 +46,24 @@ pub(super) enum UpdateForm {
     WithoutPatch,
     /// Changes nothing, and reports whether the row is missing or the condition fails.
     ConditionOnly {
-        /// The lowest stored `_version` that the update's external version conflicts with, or 0 if it has none.
+        /// The lowest stored `_version` that the update's external version conflicts with, or 0 if any conflict is expected.
         min_conflicting_version: u64,
     },
+}
+
+/// Returns the lowest stored `_version` that `condition` conflicts with, if it has an external version.
+pub(super) fn find_min_conflicting_version(condition: Condition) -> Option<u64> {
+    match condition {
+        Condition::External(version) => Some(version),
+        Condition::ExternalOrEqual(version) => Some(version.saturating_add(1)),
+        _ => None,
+    }
 }
 
 impl UpdateForm {
     pub fn from_failing_condition(condition: Condition) -> Self {
         Self::ConditionOnly {
-            min_conflicting_version: match condition {
-                Condition::External(version) => version,
-                Condition::ExternalOrEqual(version) => version.saturating_add(1),
-                _ => 0,
-            },
+            min_conflicting_version: find_min_conflicting_version(condition).unwrap_or(0),
         }
     }
 

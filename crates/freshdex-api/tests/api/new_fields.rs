@@ -134,8 +134,7 @@ async fn marker_beyond_the_limits_of_a_path_is_omitted_during_an_upgrade() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the refused upsert has mapped its field")]
-async fn known_issue_upsert_below_a_remembered_delete_maps_no_field_during_an_upgrade() {
+async fn upsert_below_a_remembered_delete_maps_no_field_during_an_upgrade() {
     let bulk = r#"{"update":{"_id":"missing","version":1,"version_type":"external"}}
 {"doc":{"added":1},"doc_as_upsert":true}
 "#;
@@ -160,4 +159,19 @@ async fn known_issue_upsert_below_a_remembered_delete_maps_no_field_during_an_up
             .expect_json(200);
         assert!(!mapping.to_string().contains("added"), "{message}");
     }
+}
+
+#[tokio::test]
+async fn upsert_without_a_conflict_maps_its_field_during_an_upgrade() {
+    let server = start_server().await;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    server.lock_state().omits_document_versions = true;
+    server.lock_state().statuses = [("missing", OperationStatus::Noop)].into();
+    let bulk = r#"{"update":{"_id":"missing","version":1,"version_type":"external"}}
+{"doc":{"added":1},"doc_as_upsert":true}
+"#;
+    let response = server.send_request("POST /dynamic/_bulk", bulk).await;
+    assert_eq!(response.expect_json(200)["errors"], false);
+    let response = server.send_request("GET /dynamic/_mapping", "").await;
+    assert!(response.expect_json(200).to_string().contains("added"));
 }
