@@ -250,7 +250,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [The test of a re-founded prefix could start on a prefix that was not empty](new-re-founding-test-races-put.md)
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
 - [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
-- [During an upgrade, an upsert that gets 409 for a remembered delete maps its field (open)](new-refused-upsert-maps-field-during-upgrade.md)
+- [During an upgrade, an upsert that got 409 for a remembered delete mapped its field](new-refused-upsert-maps-field-during-upgrade.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
@@ -272,7 +272,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script in a bulk could not add the first value to an empty list or object](new-script-adds-to-empty-container.md)
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
-- [A script's result still depended on a later item of its bulk (open for two kinds of bulk)](new-script-comparison-has-gaps.md)
+- [A script's result still depended on a later item of its bulk (partly open)](new-script-comparison-has-gaps.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
