@@ -156,8 +156,8 @@ impl Evaluation {
 
 pub(super) struct DryRun {
     pub stored_rows: Arc<StoredRows>,
-    /// For each key, its last valid item's index and the state after that.
-    states: BTreeMap<String, (usize, RowState)>,
+    /// For each key, the state after its last valid item.
+    states: BTreeMap<String, RowState>,
     /// The keys whose stored row, or one of whose recorded items, may have a dotted key.
     pub dotted_rows: BTreeSet<String>,
     /// The required size of [`StoredRows::growth_credit`].
@@ -306,7 +306,7 @@ impl DryRun {
             let mut credit = self.stored_rows.growth_credit.lock();
             self.is_budget_exceeded |= credit.reserve_bytes(self.growth_bytes as u64).is_err();
             self.states
-                .insert(item.key.to_owned(), (item.index, evaluation.new_state));
+                .insert(item.key.to_owned(), evaluation.new_state);
         }
     }
 
@@ -335,27 +335,17 @@ impl DryRun {
             })
     }
 
-    pub fn has_later_item(&self, key: &str, item_index: usize) -> bool {
-        (self.states.get(key)).is_some_and(|(index, _)| *index > item_index)
-    }
-
-    pub fn is_last_item(&self, key: &str, item_index: usize) -> bool {
-        self.states
-            .get(key)
-            .is_some_and(|(index, _)| *index == item_index)
-    }
-
     /// Returns the source of `key` after its last recorded item. It is empty without such an item or a known row.
     pub fn get_recorded_source(&self, key: &str) -> Bytes {
         match self.states.get(key) {
-            Some((_, RowState::Exists(row))) => row.source_json.clone(),
+            Some(RowState::Exists(row)) => row.source_json.clone(),
             _ => Bytes::new(),
         }
     }
 
     fn get_state(&self, key: &str) -> RowState {
         match (self.states.get(key), self.stored_rows.documents.get(key)) {
-            (Some((_, state)), _) => state.clone(),
+            (Some(state), _) => state.clone(),
             (_, None) => RowState::Unknown,
             (_, Some(None)) => RowState::Missing {
                 deleted_version: self.stored_rows.deleted_versions.get(key).copied(),

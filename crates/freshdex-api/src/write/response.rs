@@ -1,6 +1,8 @@
 //! Writes the response to a bulk or to a single-document write.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 use smallvec::SmallVec;
 
+use super::batch::Item;
 use super::update::UpdateForm;
 use super::{Action, Batch, Bulk};
 use crate::error::ApiError;
@@ -92,38 +95,73 @@ fn classify_result<'a>(
     })
 }
 
+#[cold]
+fn create_changed_row_error(key: &str, is_repeatable: bool) -> ApiError {
+    let reason = format!(
+        "[{key}]: the document has changed concurrently, and the update now adds a field; repeat it"
+    );
+    match is_repeatable {
+        true => Error::overloaded(reason).into(),
+        false => create_order_conflict(reason),
+    }
+}
+
 impl Batch {
-    /// Iterates over the outcome of each item.
+    /// Iterates over each item, its key, and the result of its operation if it has one.
     #[inline]
-    fn list_outcomes<'a>(
+    fn list_results<'a>(
         &'a self,
         batch_result: &'a BatchResult,
-    ) -> impl Iterator<Item = Outcome<'a>> {
+    ) -> impl Iterator<Item = (&'a Item, &'a str, Option<&'a OperationResult>)> {
         let mut shard_results: SmallVec<[_; 8]> = batch_result
             .iter()
             .flatten()
             .map(|results| results.iter())
             .collect();
         let mut key_start = 0;
-        self.items.iter().enumerate().map(move |(index, item)| {
-            let action = item.action;
+        self.items.iter().map(move |item| {
             let key = &self.keys[key_start..item.key_end as usize];
             key_start = item.key_end as usize;
+            if batch_result.is_err() || item.error.is_some() {
+                return (item, key, None);
+            }
+            let position = self.shard_positions[item.shard_id as usize] as usize;
+            (
+                item,
+                key,
+                shard_results.get_mut(position).and_then(Iterator::next),
+            )
+        })
+    }
+
+    /// Iterates over the outcome of each item. A 429 becomes a 409 if a repetition of the item would reorder it with a later one.
+    #[inline]
+    fn list_outcomes<'a>(
+        &'a self,
+        batch_result: &'a BatchResult,
+    ) -> impl Iterator<Item = Outcome<'a>> {
+        let last_indexes = LazyCell::new(|| self.find_last_decided_items(batch_result));
+        let results = self.list_results(batch_result).enumerate();
+        results.map(move |(index, (item, key, result))| {
+            let action = item.action;
+            let has_later_item = || last_indexes.get(key) > Some(&index);
             if let Some(error) = batch_result.as_ref().err().or(item.error.as_deref()) {
+                let is_reordered =
+                    error.status == StatusCode::TOO_MANY_REQUESTS && has_later_item();
                 return Outcome {
                     action,
                     key,
-                    result: Err(match batch_result {
-                        Ok(_) => self.convert_item_error(index, key, error),
-                        Err(_) => Cow::Borrowed(error),
+                    result: Err(match is_reordered {
+                        true => Cow::Owned(create_order_conflict(error.reason.clone())),
+                        false => Cow::Borrowed(error),
                     }),
                 };
             }
-            let position = self.shard_positions[item.shard_id as usize] as usize;
-            let result = match shard_results.get_mut(position).and_then(Iterator::next) {
-                Some(result) if item.form.is_outdated(result) => {
-                    Err(self.create_changed_row_error(index, key))
-                }
+            let result = match result {
+                Some(result) if item.form.is_outdated(result) => Err(create_changed_row_error(
+                    key,
+                    self.has_read_row(key) && !has_later_item(),
+                )),
                 Some(result) => classify_result(action, key, result),
                 None => Err(Error::internal(format!(
                     "shard {} returned too few results",
@@ -139,37 +177,29 @@ impl Batch {
         })
     }
 
-    /// Returns a 429, unless a repetition of the item would reorder it with a later one.
-    #[cold]
-    fn create_changed_row_error(&self, item_index: usize, key: &str) -> ApiError {
-        let reason = format!(
-            "[{key}]: the document has changed concurrently, and the update now adds a field; repeat it"
-        );
-        match &self.new_fields.dry_run {
-            Some(dry_run) if dry_run.is_last_item(key, item_index) => {
-                Error::overloaded(reason).into()
-            }
-            _ => create_order_conflict(reason),
-        }
+    fn has_read_row(&self, key: &str) -> bool {
+        (self.new_fields.dry_run.as_ref())
+            .is_some_and(|dry_run| dry_run.stored_rows.documents.contains_key(key))
     }
 
-    /// Replaces a 429 if a repetition of the item would reorder it with a later one.
+    /// Returns, for each row that was read, the index of its last sent item that a client does not have to repeat.
     #[cold]
-    fn convert_item_error<'a>(
-        &self,
-        item_index: usize,
-        key: &str,
-        error: &'a ApiError,
-    ) -> Cow<'a, ApiError> {
-        match &self.new_fields.dry_run {
-            Some(dry_run)
-                if error.status == StatusCode::TOO_MANY_REQUESTS
-                    && dry_run.has_later_item(key, item_index) =>
+    fn find_last_decided_items<'a>(
+        &'a self,
+        batch_result: &'a BatchResult,
+    ) -> BTreeMap<&'a str, usize> {
+        let results = self.list_results(batch_result).enumerate();
+        let mut last_indexes = BTreeMap::new();
+        for (index, (item, key, result)) in results {
+            if let Some(result) = result
+                && self.has_read_row(key)
+                && result.status != OperationStatus::Overloaded
+                && !item.form.is_outdated(result)
             {
-                Cow::Owned(create_order_conflict(error.reason.clone()))
+                last_indexes.insert(key, index);
             }
-            _ => Cow::Borrowed(error),
         }
+        last_indexes
     }
 
     /// Returns whether the only item has failed because its row changed after it was read.

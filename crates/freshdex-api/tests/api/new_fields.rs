@@ -37,7 +37,7 @@ async fn bulk_item_of_a_changed_row_writes_no_unmapped_value_and_can_be_repeated
     let statuses: Value = (0..3)
         .map(|index| response["items"][index]["update"]["status"].clone())
         .collect();
-    assert_eq!(statuses, json!([429, 409, 429]));
+    assert_eq!(statuses, json!([429, 429, 429]));
     assert_eq!(
         server.lock_state().batches,
         [[
@@ -46,6 +46,22 @@ async fn bulk_item_of_a_changed_row_writes_no_unmapped_value_and_can_be_repeated
             "old Update None ()"
         ]]
     );
+}
+
+#[tokio::test]
+async fn bulk_item_of_a_changed_row_gets_409_if_a_later_item_of_its_key_is_decided() {
+    let server = start_server().await;
+    let format_item = |body| format!("{{\"update\":{{\"_id\":\"old\"}}}}\n{body}\n");
+    let upsert = format_item(r#"{"doc":{},"upsert":{"added":1}}"#);
+    let bulk = upsert.repeat(2) + &format_item(r#"{"doc":{}}"#) + &upsert.repeat(2);
+    let response = server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    let statuses: Value = (0..5)
+        .map(|index| response["items"][index]["update"]["status"].clone())
+        .collect();
+    assert_eq!(statuses, json!([409, 409, 404, 429, 429]));
 }
 
 #[tokio::test]
