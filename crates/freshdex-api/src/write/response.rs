@@ -424,10 +424,11 @@ pub(super) fn create_item_error(action: Action, key: &str, result: &OperationRes
     )
 }
 
+/// The type differs from that of a version conflict, which clients ignore as the replay of an older write.
 fn create_order_conflict(reason: String) -> ApiError {
     ApiError::new(
         StatusCode::CONFLICT,
-        "version_conflict_engine_exception",
+        "concurrent_modification_exception",
         reason,
     )
 }

@@ -62,6 +62,10 @@ async fn bulk_item_of_a_changed_row_gets_409_if_a_later_item_of_its_key_is_decid
         .map(|index| response["items"][index]["update"]["status"].clone())
         .collect();
     assert_eq!(statuses, json!([409, 409, 404, 429, 429]));
+    assert_eq!(
+        response["items"][0]["update"]["error"]["type"],
+        "concurrent_modification_exception"
+    );
 }
 
 #[tokio::test]
@@ -190,4 +194,40 @@ async fn upsert_without_a_conflict_maps_its_field_during_an_upgrade() {
     assert_eq!(response.expect_json(200)["errors"], false);
     let response = server.send_request("GET /dynamic/_mapping", "").await;
     assert!(response.expect_json(200).to_string().contains("added"));
+}
+
+/// Returns the statuses of updates with `bodies`, whose row is created after the gateway's read.
+async fn update_created_row(bodies: &[&str]) -> Vec<Value> {
+    let server = start_server().await;
+    server.lock_state().statuses = [("missing", OperationStatus::Noop)].into();
+    let bulk = String::from_iter(
+        (bodies.iter()).map(|body| format!("{{\"update\":{{\"_id\":\"missing\"}}}}\n{body}\n")),
+    );
+    let response = server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    (0..bodies.len())
+        .map(|index| response["items"][index]["update"]["status"].clone())
+        .collect()
+}
+
+#[tokio::test]
+async fn later_update_of_a_created_row_is_refused_with_the_unmapped_one() {
+    let (unmapped, mapped) = (r#"{"doc":{"added":1}}"#, r#"{"doc":{}}"#);
+    assert_eq!(
+        update_created_row(&[mapped, unmapped, mapped]).await,
+        [200, 429, 429]
+    );
+    // The upsert is applied, so a refusal of its predecessor could not be a 429.
+    let statuses = update_created_row(&[unmapped, mapped, r#"{"doc":{},"upsert":{}}"#]).await;
+    assert_eq!(statuses[1..], [200, 200]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "an unconditional update has a conflict")]
+async fn known_issue_unmapped_update_of_a_changed_row_gets_no_409_before_an_applied_item() {
+    let statuses =
+        update_created_row(&[r#"{"doc":{"added":1}}"#, r#"{"doc":{},"upsert":{}}"#]).await;
+    assert_ne!(statuses[0], 409, "an unconditional update has a conflict");
 }
