@@ -273,6 +273,8 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
 - [A script's result still depended on a later item of its bulk (partly open)](new-script-comparison-has-gaps.md)
+- [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
+- [The upgrade's checklist lacked five changed answers](new-unlisted-incompatible-changes.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
