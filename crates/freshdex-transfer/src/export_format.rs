@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use freshdex_core::Schema;
 use freshdex_core::date::DateFormat;
 use freshdex_core::json::{JsonMembers, JsonValue};
-use freshdex_core::mapping::parse_existing_definition;
+use freshdex_core::mapping::{parse_existing_definition, relax_empty_objects};
 use freshdex_core::schema::Dynamic;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -50,6 +50,19 @@ impl IndexBody {
             parameters.retain(|(key, value)| {
                 key != "index_phrases" || value.expect_boolean(key) != Ok(true)
             });
+        })
+    }
+
+    /// Returns a body whose objects accept the members that they did in format version 1.
+    fn relax_empty_objects(&self) -> Result<Self> {
+        let mut mappings = JsonValue::parse_text(self.mappings.get())?;
+        // An invalid mapping is reported where it is used.
+        if let Ok(mut schema) = self.parse_schema() {
+            relax_empty_objects(&mut schema, &mut mappings);
+        }
+        Ok(Self {
+            settings: self.settings.clone(),
+            mappings: RawValue::from_string(mappings.to_string())?,
         })
     }
 
@@ -109,6 +122,9 @@ impl ExportMetadata {
         );
         let mut metadata: Self = serde_json::from_str(text).with_context(describe_error)?;
         metadata.index = metadata.index.remove_index_phrases()?;
+        if format_version == 1 {
+            metadata.index = metadata.index.relax_empty_objects()?;
+        }
         // Only release 0.1.0 returns a mapping without `dynamic`.
         let mappings = JsonValue::parse_text(metadata.index.mappings.get())?;
         metadata.has_lenient_dates |=
@@ -138,6 +154,25 @@ mod tests {
             "mappings":{"properties":{"title":{"type":"text","index_phrases":true}}}}}"#;
         let index = ExportMetadata::decode_metadata(text).unwrap().index;
         assert_eq!(index.parse_schema().unwrap().fields[0].name, "title");
+    }
+
+    #[test]
+    fn strict_object_without_fields_takes_any_member_only_in_format_version_1() {
+        for (version, dynamic, expected) in [
+            (1, "strict", Some(Dynamic::False)),
+            (1, "false", None),
+            (2, "strict", None),
+        ] {
+            let mappings = serde_json::json!({"dynamic": dynamic, "properties": {"attributes": {"type": "object"}}});
+            let metadata = serde_json::json!({"format_version": version, "index": {"settings": {}, "mappings": mappings}});
+            let index = ExportMetadata::decode_metadata(&metadata.to_string())
+                .unwrap()
+                .index;
+            assert_eq!(
+                index.parse_schema().unwrap().objects["attributes"].dynamic,
+                expected
+            );
+        }
     }
 
     #[test]

@@ -22,6 +22,7 @@ pub use self::settings::flatten_settings;
 pub use self::settings::{SettingsError, SettingsUpdate};
 pub(crate) use self::update::nest_dotted_names;
 pub(crate) use self::version_1::complete_definition;
+pub use self::version_1::relax_empty_objects;
 use crate::catalog::parse_aliases;
 use crate::json::{JsonValue, decode_text};
 use crate::schema::DeleteRetention;

@@ -20,16 +20,17 @@ pub(crate) fn complete_definition(definition: &mut IndexDefinition) -> Result<()
     };
     schema.objects.insert(String::new(), root);
     restore_children(schema, "", &mappings)?;
-    if root.dynamic == Some(Dynamic::Strict) {
-        relax_empty_objects(schema, &mut mappings);
-    }
+    relax_empty_objects(schema, &mut mappings);
     definition.mappings_json = mappings.to_string();
     schema.limits.field_count = schema.limits.field_count.max(schema.count_mappings());
     Ok(())
 }
 
-/// In that version, `dynamic: strict` did not apply within a top-level object without fields.
-fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
+/// In format version 1, `dynamic: strict` did not apply within a top-level object without fields.
+pub fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
+    if schema.get_root_dynamic() != Dynamic::Strict {
+        return;
+    }
     let Some(properties) = mappings.find_member_mut("properties") else {
         return;
     };
@@ -41,7 +42,7 @@ fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
         if let Some(object) = schema
             .objects
             .get_mut(&member.name)
-            .filter(|object| object.is_enabled)
+            .filter(|object| object.is_enabled && object.dynamic.is_none())
             && let Some(mapping) = properties.find_member_mut(&member.name)
         {
             object.dynamic = Some(Dynamic::False);
