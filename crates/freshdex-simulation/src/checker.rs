@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use freshdex_core::search::{Document, SearchResponse};
 use freshdex_core::{ErrorKind, IndexDefinition, ShardId};
 use tokio::time::Instant;
@@ -14,6 +13,9 @@ use tokio::time::Instant;
 use crate::answer::check_response;
 use crate::history::{EventTime, History};
 use crate::model::{RECEIPT_PREFIX, ReadKind, Row, WriteId, find_counter_key};
+
+/// When the store first held a WAL segment with each part of a write.
+pub(crate) type PartTimes = BTreeMap<(WriteId, ShardId), Instant>;
 
 struct ShardTimeline {
     counter_key: String,
@@ -32,15 +34,15 @@ struct Checker<'a> {
     durable_times: Vec<Option<Instant>>,
 }
 
-/// `receipts` are those that exist after every write has ended; `segments` are all WAL segments ever stored.
+/// `receipts` are those that exist after every write has ended; `part_times` covers all WAL segments ever stored.
 pub(crate) fn check_history(
     definition: &IndexDefinition,
     history: &History,
     receipts: &[Document],
-    segments: &[(Instant, Bytes)],
+    part_times: &PartTimes,
 ) -> Result<()> {
     let positions = vec![BTreeMap::new(); history.writes.len()];
-    let durable_times = find_durable_times(history, segments);
+    let durable_times = find_durable_times(history, part_times);
     let mut checker = Checker {
         history,
         shards: Vec::new(),
@@ -64,14 +66,15 @@ fn parse_receipt_key(text: &[u8]) -> Option<(WriteId, ShardId)> {
     Some((parse_number()?, parse_number()? as ShardId))
 }
 
-fn find_durable_times(history: &History, segments: &[(Instant, Bytes)]) -> Vec<Option<Instant>> {
-    let mut part_times = BTreeMap::new();
-    for (time, segment) in segments {
-        let offsets = memchr::memmem::find_iter(segment, RECEIPT_PREFIX);
-        for part in offsets.filter_map(|offset| parse_receipt_key(&segment[offset..])) {
-            part_times.entry(part).or_insert(*time);
-        }
+/// Adds the parts in `segment`, which the store holds from now on.
+pub(crate) fn record_part_times(part_times: &mut PartTimes, segment: &[u8]) {
+    let offsets = memchr::memmem::find_iter(segment, RECEIPT_PREFIX);
+    for part in offsets.filter_map(|offset| parse_receipt_key(&segment[offset..])) {
+        part_times.entry(part).or_insert_with(Instant::now);
     }
+}
+
+fn find_durable_times(history: &History, part_times: &PartTimes) -> Vec<Option<Instant>> {
     let writes = history.writes.iter().enumerate();
     writes
         .map(|(write_id, write)| {

@@ -6,6 +6,7 @@
 //! - A new *receipt* row records, in its `_seq_no` and `_version`, when and how often the write was applied.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use freshdex_core::aggregation::{Aggregation, AggregationKind, Metric, Terms, TermsOrder};
 use freshdex_core::document::encode_document;
@@ -96,22 +97,23 @@ pub(crate) fn find_counter_key(definition: &IndexDefinition, shard_id: ShardId) 
 #[derive(Clone, Debug)]
 pub(crate) struct Operation {
     kind: OperationKind,
-    pub key: String,
+    /// Shared by the copies of [`Batch::inflate_batch`], which the history keeps until the run ends.
+    pub key: Arc<str>,
     row: Row,
 }
 
 impl Operation {
     pub(crate) fn apply_operation(&self, rows: &mut BTreeMap<String, Row>) -> OperationStatus {
         let patch = self.row.clone();
-        match (self.kind, rows.get_mut(&self.key)) {
+        match (self.kind, rows.get_mut(&*self.key)) {
             (OperationKind::Delete, _) => {
                 return rows
-                    .remove(&self.key)
+                    .remove(&*self.key)
                     .map_or(OperationStatus::NotFound, |_| OperationStatus::Deleted);
             }
             (OperationKind::Update, None) => return OperationStatus::DocumentMissing,
             (_, None) => {
-                rows.insert(self.key.clone(), patch);
+                rows.insert(self.key.to_string(), patch);
                 return OperationStatus::Created;
             }
             (OperationKind::Create, Some(_)) => return OperationStatus::VersionConflict,
@@ -177,7 +179,11 @@ impl Batch {
             let part = parts
                 .entry(shard_id)
                 .or_insert_with(|| BatchPart::new(definition, shard_id, write_id));
-            part.operations.push(Operation { kind, key, row });
+            part.operations.push(Operation {
+                kind,
+                key: key.into(),
+                row,
+            });
         }
         Self { parts }
     }
@@ -188,7 +194,7 @@ impl Batch {
             let key = find_key(definition, &"x".repeat(500), shard_id);
             let operation = Operation {
                 kind: OperationKind::Delete,
-                key,
+                key: key.into(),
                 row: Row::default(),
             };
             part.operations.extend(std::iter::repeat_n(operation, 700));
@@ -199,7 +205,7 @@ impl Batch {
         let encode_part = |(&shard_id, part): (&ShardId, &BatchPart)| {
             let receipt = Operation {
                 kind: OperationKind::Index,
-                key: part.receipt_key.clone(),
+                key: part.receipt_key.as_str().into(),
                 row: Row::default(),
             };
             let mut encoded = Vec::new();
@@ -231,7 +237,7 @@ impl BatchPart {
         Self {
             operations: vec![Operation {
                 kind: OperationKind::Upsert,
-                key: find_counter_key(definition, shard_id),
+                key: find_counter_key(definition, shard_id).into(),
                 row,
             }],
             receipt_key: find_key(definition, &format!("{RECEIPT_PREFIX}{write_id}"), shard_id),

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::checker::{PartTimes, record_part_times};
 use crate::process::Process;
 use crate::random::Random;
 
@@ -108,8 +109,7 @@ type SelectFault = dyn FnMut(&StoreRequest) -> Option<StoreFault> + Send;
 #[derive(Default)]
 struct Bucket {
     objects: BTreeMap<String, Bytes>,
-    /// Every WAL segment that was ever stored, with the time.
-    stored_segments: Vec<(Instant, Bytes)>,
+    part_times: PartTimes,
     /// An object without an entry has the store's start time.
     modification_times: BTreeMap<String, Instant>,
 }
@@ -220,8 +220,8 @@ impl SimulatedStore {
         self.bucket.lock().objects = objects;
     }
 
-    pub(crate) fn list_stored_segments(&self) -> Vec<(Instant, Bytes)> {
-        self.bucket.lock().stored_segments.clone()
+    pub(crate) fn get_part_times(&self) -> PartTimes {
+        self.bucket.lock().part_times.clone()
     }
 
     /// Returns the fault with the end time of its rule.
@@ -255,7 +255,7 @@ impl Bucket {
             }
             _ => {
                 if ObjectKind::classify_object(&path, content.len()) == ObjectKind::Segment {
-                    self.stored_segments.push((Instant::now(), content.clone()));
+                    record_part_times(&mut self.part_times, &content);
                 }
                 let e_tag = Some(compute_e_tag(&content));
                 self.insert_object(path, content);
@@ -419,7 +419,8 @@ impl ObjectStore for Client {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        let content = Bytes::from(payload);
+        // A copy, because the sender's buffer has spare capacity that a real store would not retain.
+        let content = Bytes::copy_from_slice(&Bytes::from(payload));
         let path = location.as_ref().to_owned();
         let target = (path, content.len());
         self.clone()

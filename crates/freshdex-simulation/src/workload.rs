@@ -206,7 +206,7 @@ impl Workload {
             &self.final_definition,
             &self.history.lock(),
             &receipts,
-            &cluster.store.list_stored_segments(),
+            &cluster.store.get_part_times(),
         )
     }
 
