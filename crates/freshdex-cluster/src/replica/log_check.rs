@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::ReplicaHost;
 use super::log_positions::LogPositions;
-use super::storage::manifest::{Manifest, ManifestObject};
+use super::storage::manifest::{Manifest, ManifestObject, is_probe_file};
 use crate::catalog::{IndexState, ShardKey};
 use crate::commit::log_bounds::LogBounds;
 use crate::commit::record::decode_log;
@@ -444,12 +444,11 @@ pub(super) async fn is_log_lost(
                 && LogPosition::parse_path(path).is_some()
                 && !is_seal_size(*size_bytes)
         };
-        let is_empty = (objects.iter())
-            .all(|(path, _)| is_repair_marker(path) || path.starts_with(&probe_prefix));
+        let mut paths = (objects.iter().map(|(path, _)| path)).filter(|path| !is_probe_file(path));
+        let is_empty =
+            (paths.clone()).all(|path| is_repair_marker(path) || path.starts_with(&probe_prefix));
         // A shard logs a batch before it uploads its first file, and keeps the segment at its replay point.
-        let has_flushed = objects
-            .iter()
-            .any(|(path, _)| path.starts_with(&files_prefix));
+        let has_flushed = paths.any(|path| path.starts_with(&files_prefix));
         (is_empty && index.shards[key.shard_id as usize].has_manifest)
             || (has_flushed && !objects.iter().any(is_segment))
     };

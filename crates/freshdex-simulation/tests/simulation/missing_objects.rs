@@ -3,6 +3,7 @@
 mod late_segments;
 mod lost_log_end;
 mod partial_repair;
+mod probe_files;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

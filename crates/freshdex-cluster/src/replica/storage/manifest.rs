@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lineage::Ancestor;
 use crate::catalog::{IndexState, NodeId, ShardKey};
+use crate::replica::store_comparison::get_probe_file_path;
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 
@@ -88,6 +89,12 @@ pub(crate) fn get_manifest_path(key: ShardKey) -> String {
     format!("{}/{MANIFEST_NAME}", key.to_directory())
 }
 
+/// Any node can write a probe file at any time, so one proves nothing about the shard's other objects.
+pub(crate) fn is_probe_file(path: &str) -> bool {
+    let copy_index = path.rsplit('/').next().and_then(|name| name.parse().ok());
+    copy_index.is_some_and(|index| path == get_probe_file_path(path, index))
+}
+
 /// The stored manifest of one shard.
 #[derive(Clone)]
 pub(crate) struct ManifestObject {
@@ -142,13 +149,9 @@ impl ManifestObject {
             if let Some(manifest) = self.store.get_record(&self.get_path()).await? {
                 return self.verify_index(manifest).map(Some);
             }
-            // The manifest is a shard's first object.
-            if self
-                .store
-                .list_objects(&self.key.to_directory())
-                .await
-                .is_empty()
-            {
+            // The manifest is a shard's first object, apart from probes.
+            let objects = self.store.list_objects(&self.key.to_directory()).await;
+            if objects.iter().all(|(path, _)| is_probe_file(path)) {
                 return Ok(None);
             }
         }
