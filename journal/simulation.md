@@ -9,7 +9,7 @@ commit at which they failed: all components draw from one generator, so any chan
 - **Exact checking instead of a search.** A linearizability search over multi-key batches with unknown outcomes is
   exponential, and was not built. Each write carries a counter row and a receipt row per shard instead, so the order is
   read from the result and one pass checks every answer exactly. The price is that the rows are a little artificial.
-- **Durability is observed in the store.** The store keeps every WAL segment with its time, so an early acknowledgement
+- **Durability is observed in the store.** The store records when a WAL segment first held each write, so an early acknowledgement
   fails at once (first write of the first seed) and needs no well-timed crash.
 - **A subset of the fault kinds per seed**, with durations from four ranges around the protocol's timeouts.
 - **Monotonic clock jumps without exempting reads.** A jump could end a lease early, which the design excludes. The
