@@ -22,6 +22,8 @@ Testers had read these in the code or seen them once. A link leads to the entry 
 | Recall of 0.87 on collinear vectors | Not reproduced. With 30,000 vectors of 64 dimensions and 210,000 of 32 on one line, recall@10 of 100 queries was 1.0 in all three spaces, after the load, a flush and a merge. The original data is unknown |
 | `_stats` at a split's switch | [Fixed](new-stats-overcount-in-split.md) |
 | `filter_path` or a patch alters `"\ud83d"` | `filter_path` keeps it in a get and a search. Patches are [fixed](new-patch-alters-half-surrogate.md) from cluster version 3 on |
+| A `dd3df4c` node drops a manifest's `epoch_ends` | [Fixed](new-upgrade-drops-epoch-ends.md) for segments that return after the upgrade |
+| `send_refused_put` recreates a deleted manifest on MinIO | Reproduced, without a loss or a wrong answer. A proxy held the probes of revision 2 until revision 6 had been written and deleted, and MinIO then stored one. The shard was red for the outdated revision, refused reads after a cold start, and had all 15 rows once the manifest was put back. A held attempt of the owner's own PUT does the same, so the probe stays. In a deleted index, the coordinator collected the recreated manifest after 105 s |
 
 ## Possible crash, hang or wrong refusal
 

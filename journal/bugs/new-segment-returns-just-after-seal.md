@@ -16,20 +16,29 @@
 
 **Cause.** An original date says nothing about the time of the return, and most takeovers follow the last write within 60 s. The test of the first fix waited 120 s.
 
-**Fix.** An owner remembers each end seal that it has listed more than 5 s after its start (`SealMonitor`). No race reaches that far, so a segment that replaces such a seal was put back.
-The owner writes it again unchanged, with `If-Match`. Its new date gives later owners and `inspect` the same result, without a new stored field.
+**Fix.** No race reaches further than 5 s, so a segment that replaces a seal which an owner has listed after that was put back. At first the owner kept that record in memory.
 
 **Rejected.** A window of 5 s before the seal would still miss a fast failover. It would also make a shard red if MinIO stalls between dating an aborted PUT and finishing it, before the seal is written.
 
 **Tests.** `recent_segment_that_is_undeleted_is_reported_also_after_a_restart` failed before the fix. `aborted_put_that_lands_after_the_first_collection_needs_no_repair` is the counterpart.
 
-**Cost.** One GET and one PUT for each such segment, and no request otherwise. An aborted PUT that the store finishes more than 5 s after the seal now makes the shard red whatever its date.
+**Cost.** An aborted PUT that the store finishes more than 5 s after the seal now makes the shard red whatever its date.
 
-## Open: recent segments that return with their original date before an owner has listed the seal
+## Fixed: recent segments that return with their original date while no owner runs
 
-The record is in memory. An idle owner makes it about 18 s after its start, and later on a node with many shards. A segment that is undeleted before that, or that no owner with the record has seen, is only logged.
-This can be fixed: the first owner would have to list the seal after 5 s and store that it has. That adds requests to each takeover and a stored field, and was not built.
-`known_issue_recent_segment_that_is_undeleted_without_an_owner_is_only_logged` shows it.
+**Cause.** The record ended with its owner, and an idle owner made it only after about 18 s, or later on a node with many shards.
+
+**Fix.** 5 s after its takeover, an owner lists the log in the background and stores `<seal path>-confirmed` beside each end seal (`seal_markers.rs`). Garbage collection adds missing markers.
+Later owners and `inspect` see them in the listings that they make anyway. The record in memory and the rewriting of the segment are gone.
+
+**Rejected.** A member of the manifest: [`dd3df4c` drops it](new-upgrade-drops-epoch-ends.md). Earlier releases ignore the marker, whose name is no sequence.
+
+**Tests.** `recent_segment_that_is_undeleted_without_an_owner_is_reported` replaces the expected failure, and failed in 6 of 6 seeds. `aborted_put_needs_no_repair_after_a_restart` is the counterpart.
+On a versioned MinIO bucket, with an owner that was killed after 6 s, health was green before the fix and is red after it.
+
+**Cost.** One LIST per takeover, and one PUT and one object of 9 bytes per epoch. An idle shard now also turns red for an aborted PUT that the store finishes 5-18 s after the seal.
+
+**Limit.** An owner knows a seal's age only from its own start. If each owner since the seal has run for under 5 s, there is no marker.
 
 ## Why a return within 5 s cannot be fixed
 

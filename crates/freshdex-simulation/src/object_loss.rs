@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use freshdex_core::service::IndexId;
+use freshdex_wal::LogPosition;
 use freshdex_wal::envelope::HEADER_BYTES;
 
 use crate::store::ObjectKind;
@@ -37,6 +38,7 @@ fn has_witness(objects: &BTreeMap<String, Bytes>, path: &str) -> Option<bool> {
     let later_objects = objects.range(path.to_owned()..);
     let durable_end = later_objects
         .take_while(|(path, _)| path.starts_with(epoch_directory))
+        .filter(|(path, _)| LogPosition::parse_path(path).is_some())
         .map(|(_, content)| read_segment_header(content)[2])
         .max()?;
     Some(manifest["epoch"] == epoch && sequence < durable_end)

@@ -10,6 +10,7 @@ pub mod envelope;
 mod fencing;
 mod reader;
 mod repair;
+mod seal_markers;
 mod segment;
 pub mod store;
 mod writer;
@@ -19,10 +20,11 @@ pub use reader::{
     EpochContent, LogContent, list_log_objects, read_last_records, read_listed_log, read_log,
 };
 pub use repair::{
-    EpochEnds, SealMonitor, UnreplayedSegments, count_lost_segments, create_repair_marker,
-    find_repair_marker, is_beyond_seal, is_repair_marker, list_seal_positions,
-    list_unreplayed_segments, report_unreplayed_segments, restore_seals,
+    EpochEnds, UnreplayedSegments, count_lost_segments, create_repair_marker, find_repair_marker,
+    is_beyond_seal, is_repair_marker, list_seal_positions, list_unreplayed_segments,
+    report_unreplayed_segments, restore_seals,
 };
+pub use seal_markers::{MAX_SEAL_RACE_DURATION, create_seal_markers};
 pub use segment::{Epoch, LogPosition, is_seal_size};
 pub use store::{Store, Versioned};
 pub use writer::{SegmentUpload, UploadOutcome, Urgency, WalWriter};

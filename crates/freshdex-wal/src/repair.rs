@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshdex_core::{Error, Result};
-use parking_lot::Mutex;
 
 use crate::fencing::create_seal;
 use crate::reader::{list_log_objects, parse_segments, remove_late_objects};
+use crate::seal_markers::{MAX_SEAL_RACE_DURATION, add_unrecorded_ends, parse_seal_markers};
 use crate::segment::{Epoch, LogPosition, decode_segment, is_seal_size};
 use crate::store::Store;
 
@@ -19,9 +19,7 @@ const MARKER_SUFFIX: &str = "/repair-pending";
 const MARKER_CONTENT: &str =
     "This log has lost segments. Delete this object once all of them are back.\n";
 
-/// A PUT that races with the seals of its epoch has a modification time of at most this much after theirs.
-const MAX_SEAL_RACE_DURATION: Duration = Duration::from_secs(5);
-/// Its modification time is at most this much before theirs, because its writer then abandons the upload.
+/// A PUT that races with a seal is dated at most this much before it, because its writer then abandons the upload.
 const MAX_RACING_PUT_AGE: Duration = Duration::from_secs(60);
 
 /// The sequence of the seal at which a replay has ended each epoch.
@@ -130,7 +128,8 @@ pub async fn list_unreplayed_segments(
     objects: &[(String, u64)],
     recorded_ends: &EpochEnds,
 ) -> Result<UnreplayedSegments> {
-    let mut ends = recorded_ends.clone();
+    let marked_positions = parse_seal_markers(objects);
+    let mut ends = add_unrecorded_ends(recorded_ends, marked_positions.iter().copied());
     let mut late_positions = BTreeMap::<Epoch, Vec<_>>::new();
     let mut last_seals = BTreeMap::new();
     for (position, size_bytes) in parse_segments(objects, LogPosition::START) {
@@ -157,6 +156,7 @@ pub async fn list_unreplayed_segments(
         } else if first.sequence > end {
             continue;
         } else if let Some(&seal) = other_seal
+            && !marked_positions.contains(&first)
             && is_concurrent_with_seal(store, directory, first, seal).await
         {
             &mut segments.aborted_paths
@@ -187,47 +187,6 @@ async fn is_concurrent_with_seal(
         })
 }
 
-/// An owner's record of the seals that have outlasted every racing PUT. A segment that replaces one was put back,
-/// whatever its modification time.
-#[derive(Default)]
-pub struct SealMonitor {
-    confirmed_paths: Mutex<BTreeSet<String>>,
-}
-
-impl SealMonitor {
-    /// Records the seals among `objects`. All were at least `min_seal_age` old when that listing started.
-    pub fn confirm_seals(
-        &self,
-        directory: &str,
-        objects: &[(String, u64)],
-        recorded_ends: &EpochEnds,
-        min_seal_age: Duration,
-    ) {
-        if min_seal_age <= MAX_SEAL_RACE_DURATION {
-            return;
-        }
-        let sizes = parse_segments(objects, LogPosition::START);
-        let paths = list_seal_positions(recorded_ends)
-            .filter(|position| sizes.get(position).copied().is_some_and(is_seal_size))
-            .map(|position| position.to_path(directory));
-        self.confirmed_paths.lock().extend(paths);
-    }
-
-    /// Moves each aborted path of `segments` that has replaced a confirmed seal to the restored ones. Its object is
-    /// written again unchanged, so that its modification time gives later owners and `inspect` the same result.
-    pub async fn mark_restored_segments(&self, store: &Store, segments: &mut UnreplayedSegments) {
-        let paths = &segments.aborted_paths & &*self.confirmed_paths.lock();
-        for path in paths {
-            if let Some(object) = store.get_object(&path, 0).await {
-                // After a conflict the segment is gone, and the next listing shows that.
-                (store.put_object_if(&path, object.value, Some(&object.version))).await;
-            }
-            segments.aborted_paths.remove(&path);
-            segments.restored_paths.insert(path);
-        }
-    }
-}
-
 /// Fails unless `paths`, which are [`UnreplayedSegments::restored_paths`], is empty.
 pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
     let Some((first_path, last_path)) = paths.first().zip(paths.last()) else {
@@ -239,7 +198,7 @@ pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
     )))
 }
 
-/// Creates each seal of `recorded_ends` that `objects` lacks, because a segment that replaced it has been deleted.
+/// Creates each recorded or marked seal that `objects` lacks, because a segment that replaced it has been deleted.
 pub async fn restore_seals(
     store: &Store,
     directory: &str,
@@ -247,7 +206,8 @@ pub async fn restore_seals(
     recorded_ends: &EpochEnds,
 ) {
     let sizes = parse_segments(objects, LogPosition::START);
-    for position in Vec::from_iter(list_seal_positions(recorded_ends)) {
+    let ends = add_unrecorded_ends(recorded_ends, parse_seal_markers(objects));
+    for position in Vec::from_iter(list_seal_positions(&ends)) {
         if !sizes.contains_key(&position) {
             create_seal(store, directory, position, position.sequence).await;
         }

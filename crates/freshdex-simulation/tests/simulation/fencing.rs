@@ -44,7 +44,7 @@ impl Fixture {
         Ok(())
     }
 
-    async fn flush_index(&self) -> Result<()> {
+    pub(super) async fn flush_index(&self) -> Result<()> {
         let index = self.workload.index.clone();
         let flush = self
             .choose_other_node()

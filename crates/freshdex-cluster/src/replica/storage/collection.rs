@@ -11,8 +11,8 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_shard::FileReference;
 use freshdex_wal::{
-    Epoch, EpochEnds, LogPosition, SealMonitor, UnreplayedSegments, list_obsolete_segments,
-    list_unreplayed_segments, report_unreplayed_segments, restore_seals,
+    Epoch, EpochEnds, LogPosition, MAX_SEAL_RACE_DURATION, UnreplayedSegments, create_seal_markers,
+    list_obsolete_segments, list_unreplayed_segments, report_unreplayed_segments, restore_seals,
 };
 use parking_lot::Mutex;
 
@@ -63,7 +63,6 @@ enum CollectionOutcome {
 struct LogCheckState {
     /// All seals that the owner checks were created before this.
     start_time: Time,
-    seal_monitor: SealMonitor,
     logged_paths: Mutex<BTreeSet<String>>,
 }
 
@@ -80,7 +79,6 @@ pub(super) async fn collect_garbage_forever(
     let mut reserved_time = None;
     let check_state = LogCheckState {
         start_time: runtime.get_time(),
-        seal_monitor: SealMonitor::default(),
         logged_paths: Mutex::default(),
     };
     loop {
@@ -118,6 +116,26 @@ pub(super) async fn collect_garbage_forever(
     }
 }
 
+/// Stores the seal markers as early as possible. Garbage collection adds those that this listing misses.
+pub(super) async fn confirm_seals(
+    host: &ReplicaHost,
+    storage: &ReplicaStorage,
+    epoch_ends: &EpochEnds,
+) -> Infallible {
+    host.runtime.sleep(MAX_SEAL_RACE_DURATION).await;
+    // No write waits for these requests, so their latency is no reason to replace the owner.
+    let store = host.transfer_store.without_tracking();
+    let manifest = storage.get_manifest();
+    let mut logs = manifest.list_ancestor_logs();
+    logs.extend((!epoch_ends.is_empty()).then(|| (storage.key.to_wal_directory(), epoch_ends)));
+    for (directory, ends) in logs {
+        let objects = store.list_objects(&directory).await;
+        create_seal_markers(&store, &directory, &objects, ends).await;
+    }
+    drop(manifest);
+    std::future::pending().await
+}
+
 /// Deletes the directory marker after the shard's first write. Until a flush, nothing else would tell the loss of the
 /// manifest and the log from that of an unwritten shard's manifest.
 pub(super) async fn collect_directory_marker(
@@ -150,12 +168,13 @@ async fn check_log(
     epoch_ends: &EpochEnds,
     state: &LogCheckState,
 ) -> Result<(Vec<(String, u64)>, UnreplayedSegments)> {
-    let (store, monitor) = (&host.transfer_store, &state.seal_monitor);
+    let store = &host.transfer_store;
     let min_seal_age = host.runtime.get_elapsed(state.start_time);
     let objects = store.list_objects(directory).await;
-    monitor.confirm_seals(directory, &objects, epoch_ends, min_seal_age);
-    let mut unreplayed = list_unreplayed_segments(store, directory, &objects, epoch_ends).await?;
-    monitor.mark_restored_segments(store, &mut unreplayed).await;
+    if min_seal_age > MAX_SEAL_RACE_DURATION {
+        create_seal_markers(&store.without_tracking(), directory, &objects, epoch_ends).await;
+    }
+    let unreplayed = list_unreplayed_segments(store, directory, &objects, epoch_ends).await?;
     for path in &unreplayed.aborted_paths {
         if state.logged_paths.lock().insert(path.clone()) {
             tracing::warn!(

@@ -13,7 +13,9 @@ use freshdex_wal::{Epoch, Versioned};
 use parking_lot::Mutex;
 
 use super::ReplicaStorage;
-use super::collection::{JobNumbers, collect_directory_marker, collect_garbage_forever};
+use super::collection::{
+    JobNumbers, collect_directory_marker, collect_garbage_forever, confirm_seals,
+};
 use super::inherited::RewriteWindow;
 use super::manifest::Manifest;
 use crate::flow::throttle::TransferLimit;
@@ -85,6 +87,7 @@ pub(crate) async fn maintain_storage(
         biased;
         (event, ..) = workers => events.send_event(event),
         never = collect_garbage_forever(&events, &storage, &maintainer.jobs, &epoch_ends) => match never {},
+        never = confirm_seals(host, &storage, &epoch_ends) => match never {},
         never = collect_directory_marker(host, &storage) => match never {},
     }
 }

@@ -1,7 +1,8 @@
 //! Segments that replace a seal: how they are dated, and what a split does with them.
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use freshdex_wal::envelope::{Format, HEADER_BYTES};
+use serde_json::{Map, Value, json};
 use tokio::time::sleep;
 
 use super::{Objects, run_with_shards};
@@ -24,6 +25,25 @@ impl Fixture {
             ensure!(objects.get(path) == Some(content), "{path} was deleted");
         }
         Ok(())
+    }
+
+    /// Rewrites the manifest as a claim by release dd3df4c does, and returns the epoch of its replay point.
+    fn remove_epoch_ends(&self) -> Result<u64> {
+        let (path, object) =
+            (self.list_shard_objects("manifest").pop_first()).context("no manifest")?;
+        let mut manifest: Map<String, Value> = serde_json::from_slice(&object[HEADER_BYTES..])?;
+        manifest.remove("epoch_ends").context("no epoch_ends")?;
+        manifest.remove("sealed_timestamps");
+        let mut content = vec![0; HEADER_BYTES];
+        serde_json::to_writer(&mut content, &manifest)?;
+        let format = Format {
+            magic: *b"FDXM",
+            version: Format::read_version(&object),
+        };
+        self.put_objects([(path, format.finish_object(content))].into());
+        manifest["replay_point"]["epoch"]
+            .as_u64()
+            .context("no replay_point")
     }
 
     /// The workload's history is checked against the original shard count, so the store is reset after `scenario`.
@@ -152,25 +172,98 @@ fn aborted_put_that_lands_after_the_first_collection_needs_no_repair() {
     });
 }
 
+/// The owner runs for 25 s or for 6 s, and the segment returns while no node runs.
 #[test]
-#[should_panic(
-    expected = "known issue: a segment that is undeleted without an owner is only logged"
-)]
-fn known_issue_recent_segment_that_is_undeleted_without_an_owner_is_only_logged() {
-    run_with_shards(1, 1, async |fixture| {
+fn recent_segment_that_is_undeleted_without_an_owner_is_reported() {
+    run_with_shards(6, 1, async |fixture| {
         let store = &fixture.workload.cluster.store;
         let late_segments = fixture.seal_without_last_segment().await?;
-        sleep(25 * SECOND).await;
+        let scenario = async {
+            if fixture.seed == 4 {
+                fixture.split_index(2).await?;
+            }
+            sleep([25, 6][fixture.seed as usize % 2] * SECOND).await;
+            if fixture.seed == 5 {
+                fixture.split_index(2).await?;
+            }
+            fixture.stop_nodes().await;
+            for (path, content) in &late_segments {
+                store.restore_old_version(path, content.clone());
+            }
+            fixture.start_nodes();
+            sleep(40 * SECOND).await;
+            fixture.check_red_reason(RESTORED_REASON).await
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// The replay point has left the sealed epoch, so no later takeover records its end again.
+#[test]
+fn segment_that_is_put_back_after_an_upgrade_is_kept_and_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let segments = fixture.lose_writes(10).await?;
+        let returned_count = [1, segments.len()][fixture.seed as usize % 2];
+        let late_segments = Objects::from_iter(segments.into_iter().take(returned_count));
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        let gateway = cluster.choose_gateway().await;
+        ensure!(
+            fixture.workload.send_write(&gateway).await,
+            "a write failed"
+        );
+        fixture.flush_index().await?;
         fixture.stop_nodes().await;
-        for (path, content) in late_segments {
-            store.restore_old_version(&path, content);
-        }
+        let replay_epoch = fixture.remove_epoch_ends()?;
+        ensure!(replay_epoch > 1, "incomplete schedule: no flush in epoch 2");
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        sleep(6 * SECOND).await;
+        let mut seals = fixture.list_shard_objects("wal/");
+        seals.retain(|path, _| late_segments.keys().next() == Some(path));
+        ensure!(seals.len() == 1, "incomplete schedule: no seal is replaced");
+        fixture.put_objects(late_segments.clone());
+        sleep(40 * SECOND).await;
+        fixture.check_objects_are_stored(&late_segments)?;
+        fixture.check_red_reason(RESTORED_REASON).await?;
+        fixture.remove_objects(&late_segments);
+        sleep(5 * SECOND).await;
+        cluster.wait_until_green().await?;
+        fixture.check_objects_are_stored(&seals)
+    });
+}
+
+/// The second owner finds the remaining seals of the epoch, none of which is its end.
+#[test]
+fn aborted_put_needs_no_repair_after_a_restart() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        fixture.put_objects(late_segments.clone());
+        sleep([1, 25][fixture.seed as usize % 2] * SECOND).await;
+        fixture.stop_nodes().await;
+        fixture.start_nodes();
+        sleep(60 * SECOND).await;
+        fixture.workload.cluster.wait_until_green().await?;
+        fixture.check_objects_are_stored(&late_segments)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a segment that returns before the upgrade is not reported")]
+fn known_issue_segment_that_returns_before_the_upgrade_is_not_reported() {
+    run_with_shards(1, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        fixture.stop_nodes().await;
+        fixture.remove_epoch_ends()?;
+        sleep(10 * SECOND).await;
+        fixture.put_objects(late_segments);
         fixture.start_nodes();
         sleep(40 * SECOND).await;
         let report = fixture.check_red_reason(RESTORED_REASON).await;
         ensure!(
             report.is_ok(),
-            "known issue: a segment that is undeleted without an owner is only logged"
+            "known issue: a segment that returns before the upgrade is not reported"
         );
         Ok(())
     });
