@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use freshdex_core::{Error, Result};
@@ -14,9 +15,12 @@ use tokio::sync::oneshot;
 use super::Publication;
 use super::administration::{Administration, AdministrationReply};
 use super::health::Diagnosis;
-use super::view::Views;
+use super::view::{View, Views};
 use crate::catalog::NodeId;
 use crate::rpc::EventSink;
+
+/// A request for a view is repeated at this interval, in case a message was lost.
+const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(crate) enum CoordinatorEvent {
     /// A store request has finished, or a query needs a view.
@@ -78,6 +82,33 @@ impl CoordinatorHost {
             self.send_event(CoordinatorEvent::Wake);
         }
         preceding_request
+    }
+
+    /// Waits for a view that answers a later request than `preceding_request`.
+    pub(crate) async fn wait_for_view(
+        &self,
+        preceding_request: Time,
+        get_timeout: impl Fn() -> Duration,
+    ) -> Result<View> {
+        let arrival_time = self.runtime.get_lease_time();
+        let mut retry_time = arrival_time + REQUEST_RETRY_INTERVAL;
+        loop {
+            let installation = self.views.installed.notified();
+            if let Some(view) = self.views.select_view(preceding_request) {
+                return Ok(view);
+            }
+            let now = self.runtime.get_lease_time();
+            if now >= arrival_time + get_timeout() {
+                return Err(self.explain_outage());
+            }
+            if now >= retry_time {
+                retry_time = now + REQUEST_RETRY_INTERVAL;
+                self.request_view();
+            }
+            self.runtime
+                .run_with_timeout(retry_time - now, installation)
+                .await;
+        }
     }
 
     /// Returns the fraction of the packets to its peers that this node has lost lately.

@@ -7,7 +7,6 @@
 //! 3. A read runs only on a view with the version of the definition that it was parsed with.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshdex_core::service::Index;
 use freshdex_core::{Error, Result};
@@ -17,9 +16,6 @@ use super::Gateway;
 use crate::catalog::ClusterState;
 use crate::coordinator::view::{SOLE_VOTER_VIEW_TIMEOUT, VIEW_TIMEOUT, View};
 use crate::metrics::{Counter, Stage};
-
-/// A request for a view is repeated at this interval, in case a message was lost.
-const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Gateway {
     /// Runs `read` on a view that has `index`.
@@ -86,33 +82,17 @@ impl Gateway {
     }
 
     pub(super) async fn wait_for_view(&self, preceding_request: Time) -> Result<View> {
-        let views = &self.coordinator.views;
-        let arrival_time = self.runtime.get_lease_time();
-        let mut retry_time = arrival_time + REQUEST_RETRY_INTERVAL;
-        loop {
-            let installation = views.installed.notified();
-            if let Some(view) = views.select_view(preceding_request) {
-                return Ok(view);
-            }
-            let now = self.runtime.get_lease_time();
-            let timeout =
-                match views.is_coordinator() && self.endpoint.state.load().members.len() == 1 {
-                    true => SOLE_VOTER_VIEW_TIMEOUT
-                        .min(self.config.query_timeout)
-                        .max(VIEW_TIMEOUT),
-                    false => VIEW_TIMEOUT,
-                };
-            if now >= arrival_time + timeout {
-                return Err(self.coordinator.explain_outage());
-            }
-            if now >= retry_time {
-                retry_time = now + REQUEST_RETRY_INTERVAL;
-                self.coordinator.request_view();
-            }
-            self.runtime
-                .run_with_timeout(retry_time - now, installation)
-                .await;
-        }
+        let get_timeout = || match self.coordinator.views.is_coordinator()
+            && self.endpoint.state.load().members.len() == 1
+        {
+            true => SOLE_VOTER_VIEW_TIMEOUT
+                .min(self.config.query_timeout)
+                .max(VIEW_TIMEOUT),
+            false => VIEW_TIMEOUT,
+        };
+        self.coordinator
+            .wait_for_view(preceding_request, get_timeout)
+            .await
     }
 
     async fn wait_until_visible(&self, visible_time: Time) {

@@ -495,15 +495,39 @@ fn write_to_a_deleted_index_is_not_acknowledged_while_gets_of_the_lease_fail() {
     });
 }
 
-/// Runs `scenario` at cluster version 2, with a gateway whose GETs of the lease record fail for 30 s.
-fn run_upgrade_without_lease_gets(
-    scenario: impl AsyncFn(&Fixture, &NodeHandle) -> Result<()> + Sync,
-) {
-    let config = NodeConfig {
+fn create_upgrade_config() -> NodeConfig {
+    NodeConfig {
         max_cluster_version: 2,
         ..create_node_config()
-    };
-    run_directed_with_config(4, create_replicated_topology(3), &config, async |fixture| {
+    }
+}
+
+#[test]
+fn write_to_a_deleted_index_is_not_acknowledged_during_an_upgrade_without_lease_gets() {
+    let (topology, config) = (create_replicated_topology(5), create_upgrade_config());
+    run_directed_with_config(SEED_COUNT, topology, &config, async |fixture| {
+        let coordinator = fixture.find_coordinator();
+        fixture.fail_lease_gets(vec![coordinator.process.machine], 60 * SECOND);
+        ensure!(
+            fixture.workload.send_write(&coordinator).await,
+            "a write failed before the deletion"
+        );
+        ensure!(
+            !write_after_missed_deletion(fixture, true).await?,
+            "lost write: it was acknowledged in a deleted index"
+        );
+        sleep(60 * SECOND).await;
+        Ok(())
+    });
+}
+
+/// Runs `scenario` at cluster version 2, with a gateway whose GETs of the lease record fail for 30 s.
+fn run_upgrade_without_lease_gets(
+    node_count: usize,
+    scenario: impl AsyncFn(&Fixture, &NodeHandle) -> Result<()> + Sync,
+) {
+    let topology = create_replicated_topology(node_count);
+    run_directed_with_config(4, topology, &create_upgrade_config(), async |fixture| {
         let mut nodes = fixture.workload.cluster.list_gateways().into_iter();
         let gateway = (nodes.find(|node| !node.is_coordinator())).context("no second node")?;
         fixture.fail_lease_gets(vec![gateway.process.machine], 30 * SECOND);
@@ -512,8 +536,10 @@ fn run_upgrade_without_lease_gets(
 }
 
 #[test]
-fn write_during_an_upgrade_is_refused_while_gets_of_the_lease_fail() {
-    run_upgrade_without_lease_gets(async |fixture, gateway| {
+fn write_during_an_upgrade_is_refused_without_lease_gets_and_calls_to_the_coordinator() {
+    run_upgrade_without_lease_gets(3, async |fixture, gateway| {
+        let machines = fixture.workload.cluster.list_machines();
+        fixture.block_messages(&[gateway.process.machine], &machines, "Request", 30 * SECOND);
         let index = fixture.workload.index.clone();
         let write = gateway.call_node(|node| async move {
             write_rows(
@@ -541,19 +567,19 @@ fn write_during_an_upgrade_is_refused_while_gets_of_the_lease_fail() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a ready gateway refuses a write")]
-fn known_issue_gateway_without_lease_gets_stays_ready_during_an_upgrade() {
-    run_upgrade_without_lease_gets(async |fixture, gateway| {
-        let is_acknowledged = fixture.workload.send_write(gateway).await;
-        let readiness = gateway.call_node(|node| async move { node.check_readiness() });
-        let readiness = readiness.await.context("the node has stopped")?;
-        ensure!(
-            is_acknowledged || readiness.is_err(),
-            "known issue: a ready gateway refuses a write"
-        );
-        sleep(30 * SECOND).await;
-        Ok(())
-    });
+fn gateway_without_lease_gets_takes_writes_during_an_upgrade() {
+    for node_count in 2..=5 {
+        run_upgrade_without_lease_gets(node_count, async |fixture, gateway| {
+            let write_later = async |number: u32| {
+                sleep(number * 20 * MILLISECOND).await;
+                fixture.commits_write_within(gateway, 3 * SECOND).await
+            };
+            let results = join_all((0..400).map(write_later)).await;
+            ensure!(!results.contains(&false), "a write failed or was late");
+            sleep(30 * SECOND).await;
+            Ok(())
+        });
+    }
 }
 
 #[test]
