@@ -12,7 +12,10 @@ a drain took 31 s or did not finish, and writes failed for 25-40 s. Before, it t
 **Tests.** `drain_finishes_if_both_nodes_write_to_the_index_slowly` failed before. The tester's script now drains in about 8 s without a failed write.
 `drain_finishes_if_both_nodes_write_logs_and_manifests_slowly` covers the second case.
 
-**Still open.** If only logs and manifests are slow and the draining node was idle, the shards return to it once. The drain then took 17-19 s and 4 writes got 503, against 11 s and none before the take-back existed (2 runs each).
-`known_issue_idle_drain_takes_shards_back_once_if_logs_and_manifests_are_slow` shows it. A probe that also repeats the manifest's PUT was not tried.
+**Second fix.** If only logs and manifests were slow and the draining node was idle, the shards still returned to it once, and writes got 503. With a single staying node, the probe now also sends a refused PUT of the manifest.
+`idle_drain_takes_no_shard_back_if_logs_and_manifests_are_slow` failed before. With more staying nodes that PUT prevented no failed write in the simulation, and prolonged some outages on a store with 0.6 s per request.
+
+**Still open.** If only the logs are slow, the shards can return once. In the simulation, the drain then took 9-11 s instead of 3 s, and writes up to 7 s; none failed.
+`known_issue_idle_drain_takes_shards_back_once_if_only_logs_are_slow` shows it. A probe inside the log was not built: on a store that ignores `If-Match` for an absent object, it could recreate a deleted segment.
 
 **Cost.** A draining node that has had one slow PUT no longer replaces a successor that cannot write; a third node still does.

@@ -97,6 +97,14 @@ pub(super) struct Exclusions {
     standby_probes: BTreeMap<(ShardKey, NodeId), Option<StoreTask<()>>>,
     /// Those that have exceeded [`DRAINING_NODE_PUT_TIMEOUT`]. Their probes can be prompt although their WAL PUTs are not.
     slow_draining_nodes: BTreeSet<NodeId>,
+    blocked_drain: Option<BlockedDrain>,
+}
+
+/// A drain whose only successor cannot write, not even to the shards that it owned before.
+#[derive(Clone, Copy, PartialEq)]
+struct BlockedDrain {
+    draining_node: NodeId,
+    staying_node: NodeId,
 }
 
 impl Exclusions {
@@ -121,6 +129,12 @@ impl Exclusions {
 
     pub(super) fn is_owner_blocked(&self, key: ShardKey) -> bool {
         self.blocked_shards.contains(&key)
+    }
+
+    /// Returns the draining node that may be given a replica in order to replace `owner`.
+    pub(super) fn find_draining_fallback(&self, owner: Option<NodeId>) -> Option<NodeId> {
+        let drain = self.blocked_drain?;
+        (Some(drain.staying_node) == owner).then_some(drain.draining_node)
     }
 
     pub(super) fn list_excluded_nodes(&self, now: Time, key: ShardKey) -> Vec<NodeId> {
@@ -197,6 +211,23 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether `owner` is unhealthy and has an overdue PUT, and `draining_node` shows no sign of the same fault.
+    fn has_stalled_puts(&self, now: Time, owner: NodeId, draining_node: NodeId) -> bool {
+        let health = self.health.get_summary();
+        let find_put_age = |node_id| {
+            let observation = self.membership.find_observation(now, node_id)?;
+            Some(observation.puts.pending.unwrap_or_default())
+        };
+        self.state.get_cluster_version() >= ClusterVersion::V3
+            && health.is_unhealthy(owner)
+            && self.state.draining.contains(&draining_node)
+            && health.get_severity(draining_node) < Severity::WithoutStore
+            && !self.exclusions.slow_draining_nodes.contains(&draining_node)
+            && (find_put_age(owner).zip(find_put_age(draining_node))).is_some_and(
+                |(owner_age, age)| owner_age > SUCCESSOR_PUT_TIMEOUT.max(age * OUTLIER_FACTOR),
+            )
+    }
+
     /// Returns a draining standby that may write faster than an unhealthy owner whose PUTs stall its takeover.
     /// Unless that owner counts as blocked, the standby does not replace it, or hands the shard back at once.
     fn find_standby_of_stalled_handover(
@@ -205,24 +236,47 @@ impl Coordinator {
         shard: &ShardProgress,
         placement: &Placement,
     ) -> Option<NodeId> {
-        let health = self.health.get_summary();
-        let find_put_age = |node_id| {
-            let observation = self.membership.find_observation(now, node_id)?;
-            (health.get_severity(node_id) < Severity::WithoutStore)
-                .then(|| observation.puts.pending.unwrap_or_default())
-        };
-        let owner = (placement.owner).filter(|owner| health.is_unhealthy(*owner))?;
-        let owner_put_age = find_put_age(owner)?;
-        let is_stalled = self.state.get_cluster_version() >= ClusterVersion::V3
-            && shard.is_takeover_slow(now)
-            && owner_put_age > SUCCESSOR_PUT_TIMEOUT;
+        let owner = placement.owner.filter(|owner| {
+            shard.is_takeover_slow(now)
+                && self.health.get_summary().get_severity(*owner) < Severity::WithoutStore
+        })?;
         placement.standbys.iter().copied().find(|standby| {
-            is_stalled
-                && self.state.draining.contains(standby)
-                && shard.states.get(standby) == Some(&ReplicaState::Open)
-                && !self.exclusions.slow_draining_nodes.contains(standby)
-                && find_put_age(*standby).is_some_and(|age| age * OUTLIER_FACTOR < owner_put_age)
+            shard.states.get(standby) == Some(&ReplicaState::Open)
+                && self.has_stalled_puts(now, owner, *standby)
         })
+    }
+
+    /// A drain is blocked once its node owns a shard that the only staying node cannot take over, and
+    /// until that node's PUTs are answered. The draining node always has a replica, so it cannot have finished its drain.
+    fn find_blocked_drain(&self, now: Time) -> Option<BlockedDrain> {
+        let exclusions = &self.exclusions;
+        let [staying_node] = exclusions.staying_nodes[..] else {
+            return None;
+        };
+        let severity = self.health.get_summary().get_severity(staying_node);
+        let is_blocked = |drain: BlockedDrain, key: ShardKey, placement: &Placement| {
+            if exclusions.blocked_drain == Some(drain) {
+                return placement.has_replica(drain.draining_node);
+            }
+            let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
+            // A takeover can wait for the votes of the staying node's shards. A slow PUT would have shown by the timeout.
+            placement.owner == Some(drain.draining_node)
+                && (shard.is_owner_active(placement)
+                    || shard.has_takeover_lasted(now, SUCCESSOR_PUT_TIMEOUT))
+                && (severity == Severity::WithoutStore
+                    || (exclusions.list_ineligible_successors(now, key, placement.owner))
+                        .contains(&staying_node))
+        };
+        (self.state.draining.iter().copied())
+            .filter(|draining_node| self.has_stalled_puts(now, staying_node, *draining_node))
+            .map(|draining_node| BlockedDrain {
+                draining_node,
+                staying_node,
+            })
+            .find(|drain| {
+                let mut placements = self.state.list_placements();
+                placements.any(|(key, placement)| is_blocked(*drain, key, placement))
+            })
     }
 
     pub(super) fn update_exclusions(&mut self, context: &Context) {
@@ -247,11 +301,21 @@ impl Coordinator {
                     || exclusions.slow_draining_nodes.contains(node_id)
             })
             .collect();
+        self.exclusions.blocked_drain = self.find_blocked_drain(now);
         let find_index = |index_id| self.state.indexes.get(index_id);
-        let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
-        for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
+        let indexes = match self.exclusions.blocked_drain {
+            Some(_) => Vec::from_iter(self.state.indexes.values()),
+            None => Vec::from_iter(self.unsteady_index_ids.iter().filter_map(find_index)),
+        };
+        for (key, placement) in indexes.iter().flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
-            let mut is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch);
+            let has_fallback = self
+                .exclusions
+                .find_draining_fallback(placement.owner)
+                .is_some();
+            let mut is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch)
+                || (has_fallback
+                    && (shard.is_owner_active(placement) || shard.is_takeover_slow(now)));
             if let Some(standby) = self.find_standby_of_stalled_handover(now, shard, placement) {
                 let mut task = previous_probes.remove(&(key, standby)).unwrap_or_else(|| {
                     let key = self.state.find_parent(key).unwrap_or(key);

@@ -437,6 +437,7 @@ impl Coordinator {
                 is_takeover_slow: self.progress[&key.index_id].shards[key.shard_id as usize]
                     .is_takeover_slow(now),
                 is_owner_blocked: self.exclusions.is_owner_blocked(key),
+                draining_fallback: self.exclusions.find_draining_fallback(placement.owner),
                 excluded_nodes: self.exclusions.list_excluded_nodes(now, key),
                 ineligible_successors: (self.exclusions).list_ineligible_successors(
                     now,

@@ -176,7 +176,11 @@ impl ShardProgress {
     }
 
     pub(super) fn is_takeover_slow(&self, now: Time) -> bool {
-        (self.takeover_start_time).is_some_and(|start_time| now >= start_time + TAKEOVER_DURATION)
+        self.has_takeover_lasted(now, TAKEOVER_DURATION)
+    }
+
+    pub(super) fn has_takeover_lasted(&self, now: Time, duration: Duration) -> bool {
+        (self.takeover_start_time).is_some_and(|start_time| now >= start_time + duration)
     }
 
     /// Returns whether an owner that is still a replica has just handed the shard to another node.

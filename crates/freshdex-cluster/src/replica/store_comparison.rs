@@ -11,7 +11,9 @@ use freshdex_core::Result;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::Store;
-use freshdex_wal::store::{RequestClass, RequestDescriptor, StoreOperation, TrackedRequest};
+use freshdex_wal::store::{
+    RequestClass, RequestDescriptor, StoreOperation, TrackedRequest, Versioned,
+};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -64,9 +66,9 @@ pub(crate) fn get_probe_file_path(path: &str, copy_index: usize) -> String {
 
 /// Sends a conditional PUT to `path` that changes nothing, because its `If-Match` is false.
 ///
-/// Some stores ignore that condition for an absent object. It is therefore read first, and the body is its content.
-async fn send_refused_put(store: &Store, path: &str, size_bytes: usize) {
-    if let Some(mut stored) = store.get_object(path, size_bytes).await {
+/// Some stores ignore that condition for an absent object. The body is therefore `stored`, which the caller has just read.
+pub(crate) async fn send_refused_put(store: &Store, path: &str, stored: Option<Versioned<Bytes>>) {
+    if let Some(mut stored) = stored {
         stored.version.e_tag = Some(UNUSED_ETAG.into());
         let version = Some(&stored.version);
         store.put_object_if(path, stored.value, version).await;
@@ -85,7 +87,7 @@ impl StoreProbeRequest {
             match operation {
                 StoreOperation::Get => drop(store.get_object(path, *size_bytes).await),
                 StoreOperation::Put if path.split('/').nth(3) == Some(MANIFEST_NAME) => {
-                    send_refused_put(store, path, *size_bytes).await
+                    send_refused_put(store, path, store.get_object(path, *size_bytes).await).await
                 }
                 StoreOperation::Put => {
                     let path = get_probe_file_path(path, copy_index);

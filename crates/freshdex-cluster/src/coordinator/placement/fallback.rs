@@ -86,7 +86,13 @@ impl Planner<'_> {
         if !condition.is_owner_blocked || placement.standbys.iter().any(is_candidate) {
             return;
         }
-        let Some(node_id) = self.choose_fallback_node(shape, condition, placement) else {
+        let draining_fallback = condition.draining_fallback.filter(|&node_id| {
+            !placement.has_replica(node_id)
+                && !condition.excluded_nodes.contains(&node_id)
+                && self.has_cache_space(condition, node_id)
+        });
+        let fallback = self.choose_fallback_node(shape, condition, placement);
+        let Some(node_id) = fallback.or(draining_fallback) else {
             return;
         };
         if placement.standbys.len() >= shape.replica_count {

@@ -50,6 +50,8 @@ pub(super) struct ShardCondition {
     pub drain_successors: Vec<NodeId>,
     /// The owner cannot finish its takeover or its flushes.
     pub is_owner_blocked: bool,
+    /// A draining node that may become a standby, because the blocked owner is the only node that stays.
+    pub draining_fallback: Option<NodeId>,
     /// The nodes that have lately failed to take the shard over, or to open it while its owner was blocked.
     pub excluded_nodes: Vec<NodeId>,
     /// Those of `excluded_nodes` that do not replace an open owner.
@@ -255,8 +257,12 @@ impl Planner<'_> {
         }
         let replicas = self.list_staying_replicas(placement);
         self.overlaps.add_shard(index_id, &replicas, amount);
-        for replica in replicas {
+        for &replica in &replicas {
             self.replica_loads.add_load(index_id, replica, amount);
+        }
+        let fallback =
+            (condition.draining_fallback).filter(|node_id| placement.has_replica(*node_id));
+        for replica in replicas.into_iter().chain(fallback) {
             if !condition.open_replicas.contains(&replica) {
                 *self.reserved_bytes.entry(replica).or_default() +=
                     amount * condition.size_bytes.unwrap_or(0) as i64;

@@ -181,26 +181,44 @@ fn previous_owner_replaces_a_joining_node_that_cannot_write_to_the_index() {
     }
 }
 
+/// One of two nodes drains, and `add_fault` affects the other, which is the coordinator in each even seed.
+fn check_drain_beside_unwritable_owner(add_fault: impl Fn(&Fixture, usize) + Sync) {
+    for standby_count in 0..2 {
+        let topology = Topology {
+            node_count: 2,
+            shard_count: 6,
+            standby_count,
+        };
+        run_directed(8, topology, async |fixture| {
+            sleep(10 * SECOND).await;
+            let staying = (fixture.find_coordinator().process.machine + fixture.seed as usize) % 2;
+            add_fault(fixture, staying);
+            fixture.spawn_drain(1 - staying);
+            fixture.check_recovery(10 * SECOND).await?;
+            fixture.stop_node(1 - staying, SECOND).await
+        });
+    }
+}
+
 #[test]
-#[should_panic(expected = "after the start of the handover")]
-fn known_issue_drain_leaves_shards_on_their_only_other_node_that_cannot_write() {
-    let topology = Topology {
-        node_count: 2,
-        shard_count: 6,
-        standby_count: 1,
-    };
-    run_directed(2, topology, async |fixture| {
-        sleep(10 * SECOND).await;
-        let coordinator = fixture.find_coordinator().process.machine;
-        fixture.add_index_put_fault(Some(coordinator), StoreFault::Fail);
-        fixture.spawn_drain(1 - coordinator);
-        fixture.check_recovery(10 * SECOND).await
+fn draining_node_takes_the_shards_of_the_only_other_node_that_cannot_write_to_the_index() {
+    check_drain_beside_unwritable_owner(|fixture, machine| {
+        fixture.add_index_put_fault(Some(machine), StoreFault::Fail)
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: shards return to an equally slow node")]
-fn known_issue_idle_drain_takes_shards_back_once_if_logs_and_manifests_are_slow() {
+fn draining_node_takes_the_shards_of_the_only_other_node_whose_puts_all_fail() {
+    check_drain_beside_unwritable_owner(|fixture, machine| {
+        (fixture.workload.cluster.store).add_rule(FAULT_DURATION, move |request| {
+            (request.machine == machine && request.method == Method::Put)
+                .then_some(StoreFault::Fail)
+        })
+    });
+}
+
+/// Delays both nodes' PUTs of `object_kinds` by 2.5 s. No shard may return to the one that drains while it is idle.
+fn check_idle_drain_on_slow_store(object_kinds: &'static [ObjectKind]) {
     let topology = Topology {
         node_count: 2,
         shard_count: 6,
@@ -210,7 +228,7 @@ fn known_issue_idle_drain_takes_shards_back_once_if_logs_and_manifests_are_slow(
         sleep(10 * SECOND).await;
         let store = &fixture.workload.cluster.store;
         store.add_rule(FAULT_DURATION, |request| {
-            (is_affected_put(request, false) && request.object_kind != ObjectKind::TableFile)
+            (request.method == Method::Put && object_kinds.contains(&request.object_kind))
                 .then_some(StoreFault::DelayRequest(SECOND * 5 / 2))
         });
         let draining = 1 - fixture.find_coordinator().process.machine;
@@ -222,11 +240,22 @@ fn known_issue_idle_drain_takes_shards_back_once_if_logs_and_manifests_are_slow(
             sleep(SECOND / 2).await;
             ensure!(
                 fixture.count_shards_of_owner(draining).await? == 0,
-                "known issue: shards return to an equally slow node"
+                "shards return to an equally slow node"
             );
         }
         drop(clients);
         sleep(FAULT_DURATION).await;
         Ok(())
     });
+}
+
+#[test]
+fn idle_drain_takes_no_shard_back_if_logs_and_manifests_are_slow() {
+    check_idle_drain_on_slow_store(&[ObjectKind::Segment, ObjectKind::Seal, ObjectKind::Manifest]);
+}
+
+#[test]
+#[should_panic(expected = "shards return to an equally slow node")]
+fn known_issue_idle_drain_takes_shards_back_once_if_only_logs_are_slow() {
+    check_idle_drain_on_slow_store(&[ObjectKind::Segment, ObjectKind::Seal]);
 }
