@@ -343,11 +343,11 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An empty page that could not be sent ended its scroll](new-unsent-empty-page-ends-scroll.md)
 - [An unused upsert mapped a field after a script](new-unused-upsert-after-script.md)
 - [An unused upsert mapped fields in a bulk of very large rows](new-unused-upsert-of-large-rows.md)
-- [A draining node does not take the shards of the only other node, which cannot write (open)](new-unwritable-owner-beside-draining-node.md)
+- [A draining node did not take the shards of the only other node, which could not write](new-unwritable-owner-beside-draining-node.md)
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
-- [During an upgrade, a gateway that cannot read the store takes no writes (open)](new-upgrade-gateway-without-store.md)
+- [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)

@@ -22,4 +22,4 @@ Now the last such request starts 2.0-4.4 s after the drain. `test_drain_target_t
 **Cost.** Without a third node, the drain lasts until the fault ends or `--drain-timeout`, also if the target's PUTs only take over 2 s. It retries after 30 s, 60 s and so on, and each retry pauses writes for about 2.5 s.
 If only the target's WAL PUTs fail, the probe succeeds, and the retries begin after 3 s.
 
-In a cluster of two, the target [keeps the shards that it already owned](new-unwritable-owner-beside-draining-node.md).
+In a cluster of two, the target [at first kept the shards that it already owned](new-unwritable-owner-beside-draining-node.md).

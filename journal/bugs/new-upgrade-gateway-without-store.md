@@ -14,7 +14,7 @@ by a conditional PUT of the lease record, which a replaced one cannot do. A late
 - Failing `/_freshdex/ready` while the GETs fail. In an outage of the whole store, a load balancer would then remove every node that takes writes, although those still answer searches.
 
 **Tests.** `gateway_without_lease_gets_takes_writes_during_an_upgrade` failed before. `write_to_a_deleted_index_is_not_acknowledged_during_an_upgrade_without_lease_gets` covers the replaced coordinator,
-and `write_during_an_upgrade_is_refused_without_lease_gets_and_calls_to_the_coordinator` the 503.
+and `write_during_an_upgrade_is_refused_without_lease_gets_and_calls_to_the_coordinator` the 503. On real processes with a coordinator of `dd3df4c`, 71 of 105 bulks got 503; now none does, and the median is 0.4 s.
 
 **Cost.** Until an upgrade is complete, each write takes one GET longer, plus up to 10 ms until the next shared one starts. That was not measured.
 A node whose GETs fail makes the coordinator store and send up to four states a second; one whose GETs only take over 1 s, up to one.

@@ -539,7 +539,12 @@ fn run_upgrade_without_lease_gets(
 fn write_during_an_upgrade_is_refused_without_lease_gets_and_calls_to_the_coordinator() {
     run_upgrade_without_lease_gets(3, async |fixture, gateway| {
         let machines = fixture.workload.cluster.list_machines();
-        fixture.block_messages(&[gateway.process.machine], &machines, "Request", 30 * SECOND);
+        fixture.block_messages(
+            &[gateway.process.machine],
+            &machines,
+            "Request",
+            30 * SECOND,
+        );
         let index = fixture.workload.index.clone();
         let write = gateway.call_node(|node| async move {
             write_rows(
