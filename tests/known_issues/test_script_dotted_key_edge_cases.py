@@ -60,7 +60,6 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         expected = (200, {"user": {"address": {"zip": 7}}})
         check_promise(actual, expected)
 
-    @expect_failure
     def test_stored_value_is_a_default_for_the_assigned_object(self) -> None:
         self.require_success("PUT", "", {"mappings": {"properties": {"size.width": {"type": "long"}}}})
         self.require_success("PUT", "/_doc/1", {"size": {"width": 1}})
@@ -72,7 +71,6 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         expected = (200, {"size": {"width": 6}})
         check_promise(actual, expected)
 
-    @expect_failure
     def test_update_by_query_sets_a_dotted_key_beside_values_of_several_types(self) -> None:
         self.require_success("PUT", "", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
         self.require_success("PUT", "/_doc/1", {"user": {"zip": 1}})
@@ -85,7 +83,6 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         expected = (200, 2)
         check_promise(actual, expected)
 
-    @expect_failure
     def test_added_field_does_not_fail_an_update_by_query_with_a_dotted_key(self) -> None:
         self.require_success("PUT", "", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
         source = {"user": {"id": 1}, "code": "n/a"}
@@ -100,6 +97,86 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         task = self.wait_for_updates(task_id, updated_count + 3)
         self.connection.send_request(Request("POST", f"/_tasks/{task_id}/_cancel"))
         check_promise(task["completed"], False)
+
+    def test_update_by_query_sets_a_dotted_key_beside_an_object_and_a_scalar(self) -> None:
+        self.require_success("PUT", "", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
+        self.require_success("PUT", "/_doc/1", {"user": {"zip": {"code": 1}}})
+        self.require_success("PUT", "/_doc/2", {"user": {"zip": "n/a", "active": False}})
+        self.require_success("PUT", "/_mapping", {"dynamic": True})
+        self.require_success("POST", "/_update_by_query", {"script": "ctx._source['user.active'] = true"})
+        actual = [self.require_success("GET", f"/_source/{key}")["user"] for key in (1, 2)]
+        check_promise(actual, [{"zip": {"code": 1}, "active": True}, {"zip": "n/a", "active": True}])
+
+    def test_update_by_query_keeps_both_spellings_of_an_unchanged_field(self) -> None:
+        self.require_success("PUT", "", {"mappings": {"dynamic": False}})
+        self.require_success("PUT", "/_doc/1", {"user": {"address": {"zip": 1}}, "user.address.zip": 2})
+        self.require_success("PUT", "/_mapping", {"dynamic": True})
+        self.require_success("POST", "/_update_by_query", {"script": "ctx._source['user.active'] = true"})
+        queries = [{"query": {"term": {"user.address.zip": value}}} for value in (1, 2)]
+        check_promise([self.require_success("POST", "/_count", query)["count"] for query in queries], [1, 1])
+
+    def test_changed_value_must_fit_a_field_added_during_an_update_by_query(self) -> None:
+        self.require_success("PUT", "", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
+        self.index_rows(500, {"user": {"id": 1}})
+        path = "/_update_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=2"
+        task_id = self.require_success("POST", path, {"script": "ctx._source['user.rank'] = 'n/a'"})["task"]
+        self.wait_for_updates(task_id, 1)
+        self.require_success("PUT", "/_mapping", {"properties": {"user.rank": {"type": "long"}}})
+        updated_count = self.wait_for_updates(task_id, 0)["task"]["status"]["updated"]
+        task = self.wait_for_updates(task_id, updated_count + 20)
+        check_promise(task["response"]["failures"][0]["status"], 400)
+
+    def test_work_of_second_runs_limits_the_batch_of_an_update_by_query(self) -> None:
+        self.require_success("PUT", "", {"settings": {"number_of_shards": 1}, "mappings": {"dynamic": False}})
+        self.index_rows(6, {"size": {"width": 1}})
+        self.require_success("PUT", "/_mapping", {"dynamic": True})
+        # Only the second run finds the key, and creates 16 MiB of strings.
+        script = (
+            f"if (ctx._source.containsKey('size.width')) {{ def text = 'x'; {'text += text; ' * 23}}}"
+            "ctx._source['size.width'] = ctx._source.size.width + 1"
+        )
+        response = self.require_success("POST", "/_update_by_query", {"script": script})
+        match_count = self.require_success("POST", "/_count", {"query": {"term": {"size.width": 2}}})["count"]
+        check_promise((response["batches"], response["updated"], response["noops"], match_count), (6, 6, 0, 6))
+
+    def test_copied_value_replaces_a_dotted_default(self) -> None:
+        actual = self.update_row(
+            "def merged = ['size.width': 0, 'stock': 0]; merged.putAll(ctx._source); ctx._source.putAll(merged)"
+        )
+        check_promise(actual, {"size": {"width": 7}, "stock": 3})
+
+    def test_refilled_source_has_its_dotted_keys(self) -> None:
+        actual = self.update_row(
+            "def copy = [:]; copy.putAll(ctx._source); ctx._source.clear(); ctx._source.putAll(copy);"
+            "ctx._source.width = ctx._source.remove('size.width')"
+        )
+        check_promise(actual, {"width": 7, "stock": 3})
+
+    def test_comparison_with_a_copy_detects_a_removed_dotted_key(self) -> None:
+        actual = self.update_row(
+            "def copy = [:]; copy.putAll(ctx._source); ctx._source.remove('size.width');"
+            "if (copy == ctx._source) { ctx.op = 'noop' }"
+        )
+        check_promise(actual, {"stock": 3})
+
+    @expect_failure
+    def test_size_detects_a_removed_dotted_key(self) -> None:
+        actual = self.update_row(
+            "int count = ctx._source.size(); ctx._source.remove('size.width');"
+            "if (count == ctx._source.size()) { ctx.op = 'noop' }"
+        )
+        check_promise(actual, {"stock": 3})
+
+    def update_row(self, script: str) -> Json:
+        """Returns the result of `script` on a row that was sent with the dotted key `size.width`."""
+        self.require_success("PUT", "", {"mappings": {"properties": {"size.width": {"type": "long"}}}})
+        self.require_success("PUT", "/_doc/1", {"size.width": 7, "stock": 3})
+        self.require_success("POST", "/_update/1", {"script": script})
+        return self.require_success("GET", "/_source/1")
+
+    def index_rows(self, row_count: int, source: Json) -> None:
+        lines = [line for key in range(row_count) for line in ({"index": {"_id": str(key)}}, source)]
+        self.require_success("POST", "/_bulk", lines)
 
     def wait_for_updates(self, task_id: str, row_count: int) -> Json:
         """Returns the task once it has updated `row_count` rows or has completed."""

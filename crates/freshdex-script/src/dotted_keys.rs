@@ -5,6 +5,8 @@
 //! form at the end, at the one path that it names. The run fails if that would drop a later change of the nested form,
 //! or remove a value that the script has read there since.
 
+mod whole_maps;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::operation::ScriptError;
@@ -60,6 +62,8 @@ pub(crate) struct DottedKeys<'a> {
     has_read_replaced_object: bool,
     /// Each map and dotted key that gave a value which only a replaced object had, with that value.
     stale_reads: BTreeMap<EntryId<'a>, (Value<'a>, Value<'a>)>,
+    /// The dotted keys that this run reads in the assigned objects.
+    pub redirected_keys: BTreeSet<EntryId<'a>>,
 }
 
 pub(crate) fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {
@@ -145,13 +149,23 @@ impl<'a> Run<'_, 'a> {
             .or(self.find_object_path(map).filter(|_| !is_assigned))
     }
 
-    /// Is called after `putAll` has set `key` of `map` to an entry of the stored object at `path`.
-    pub fn track_copy(&mut self, map: Value<'a>, key: &'a str, path: &'a str) {
+    /// Is called after `putAll` has set `key` of `map` to `value`, an entry of the stored object at `path`.
+    pub fn track_copy(&mut self, map: Value<'a>, key: &'a str, value: Value<'a>, path: &'a str) {
         let entry_id = create_entry_id(map, key);
         self.dotted_keys.copied_keys.insert(entry_id, path);
-        if self.find_object_path(map).is_none() && self.find_child_path(path, key).is_some() {
-            self.dotted_keys.copied_objects.insert(entry_id, path);
-            self.dotted_keys.original_values.remove(&entry_id);
+        if self.find_child_path(path, key).is_none() {
+            return;
+        }
+        let is_new_map = self.find_object_path(map).is_none();
+        let keys = &mut self.dotted_keys;
+        if is_new_map {
+            keys.copied_objects.insert(entry_id, path);
+        }
+        // The copy is no assignment to the nested form, unless it has replaced another stored object.
+        let original = keys.original_values.get(&entry_id).copied().flatten();
+        if is_new_map || original.is_none_or(|original| original == value) {
+            keys.original_values.remove(&entry_id);
+            (self.accesses.entries.entry(entry_id)).and_modify(|access| access.write_time = 0);
         }
     }
 
@@ -170,7 +184,7 @@ impl<'a> Run<'_, 'a> {
     }
 
     /// Lets `destination`, which receives the objects of `map` or replaces it, inherit its removals of dotted keys.
-    /// A `destination` that already has the stored parent of a key keeps the value.
+    /// A `destination` that already has the stored parent of a key keeps the value, and one with its own value replaces it.
     pub fn copy_removals(&mut self, map: Value<'a>, destination: Value<'a>) -> ScriptResult<()> {
         let is_map = |value| matches!(value, Value::Map(_) | Value::Source);
         if !is_map(map) || !is_map(destination) {
@@ -178,13 +192,14 @@ impl<'a> Run<'_, 'a> {
         }
         for (key, change) in list_entries(&self.dotted_keys.changed_keys, map) {
             self.heap.count_work(4 * ELEMENT_WORK_BYTES + key.len())?;
-            if change.is_removal
-                && self.find_literal_key(destination, key)?.is_none()
-                && !self.has_stored_parent(destination, key, change.path)?
-            {
-                (self.dotted_keys.changed_keys)
-                    .entry(create_entry_id(destination, key))
-                    .or_insert(change);
+            if change.is_removal && !self.has_stored_parent(destination, key, change.path)? {
+                let is_removal = self.find_literal_key(destination, key)?.is_none();
+                if is_removal || self.find_stored_path(destination, key).is_none() {
+                    (self.dotted_keys.changed_keys)
+                        .entry(create_entry_id(destination, key))
+                        .or_insert(change)
+                        .is_removal = is_removal;
+                }
             }
         }
         Ok(())
@@ -271,6 +286,9 @@ impl<'a> Run<'_, 'a> {
             && !self.is_prediction
             && !self.has_current_value(map, name, value)?
         {
+            if self.dotted_keys.redirected_keys.contains(&entry_id) {
+                return self.read_current_entry(map, key);
+            }
             self.dotted_keys.stale_reads.insert(entry_id, (map, value));
         }
         Ok(result)
@@ -298,16 +316,18 @@ impl<'a> Run<'_, 'a> {
         current.map_or(Ok(false), |current| self.heap.are_equal(current, value, 0))
     }
 
-    /// A script may read a replaced value to move it: it then changes the key, or stores the value in the nested form.
-    fn check_stale_reads(&mut self) -> ScriptResult<()> {
+    /// Returns the dotted keys whose replaced values the script has read and not moved. A move changes the key, or stores
+    /// the value in the nested form.
+    pub fn take_stale_keys(&mut self) -> ScriptResult<BTreeSet<EntryId<'a>>> {
+        let mut stale_keys = BTreeSet::new();
         for (entry_id, (map, value)) in std::mem::take(&mut self.dotted_keys.stale_reads) {
             if !self.dotted_keys.changed_keys.contains_key(&entry_id)
                 && !self.has_current_value(map, entry_id.1, value)?
             {
-                return Err(create_conflict_error(entry_id.1));
+                stale_keys.insert(entry_id);
             }
         }
-        Ok(())
+        Ok(stale_keys)
     }
 
     fn find_object_path(&self, map: Value<'a>) -> Option<&'a str> {
@@ -497,7 +517,11 @@ impl<'a> Run<'_, 'a> {
         value: Option<Value<'a>>,
     ) -> ScriptResult<()> {
         let entry_id = create_entry_id(map, key);
-        self.dotted_keys.copied_keys.remove(&entry_id);
+        if self.dotted_keys.copied_keys.contains_key(&entry_id)
+            && !self.is_same_map(map, key, value)?
+        {
+            self.dotted_keys.copied_keys.remove(&entry_id);
+        }
         if self.accesses.is_recording() {
             self.record_write(map, key, value)?;
         }
@@ -516,8 +540,7 @@ impl<'a> Run<'_, 'a> {
                 };
                 (self.dotted_keys.changed_keys.entry(entry_id)).or_insert(change);
             }
-            let is_same_map = matches!(value, Some(Value::Map(_))) && value == original;
-            if value.is_some() && !is_same_map {
+            if value.is_some() && !self.is_same_map(map, key, value)? {
                 self.dotted_keys
                     .original_values
                     .entry(entry_id)
@@ -525,6 +548,16 @@ impl<'a> Run<'_, 'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `value` is the map that `key` of `map` already has.
+    fn is_same_map(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        value: Option<Value<'a>>,
+    ) -> ScriptResult<bool> {
+        Ok(matches!(value, Some(Value::Map(_))) && value == self.find_literal_key(map, key)?)
     }
 
     fn record_write(
@@ -541,7 +574,7 @@ impl<'a> Run<'_, 'a> {
                 change.time = time;
             }
         }
-        if !matches!(value, Some(Value::Map(_))) || value != self.find_literal_key(map, key)? {
+        if !self.is_same_map(map, key, value)? {
             self.accesses.record_write(entry_id, time);
         }
         Ok(())
@@ -549,7 +582,6 @@ impl<'a> Run<'_, 'a> {
 
     /// Applies the changes of dotted keys to their nested forms.
     pub fn nest_dotted_keys(&mut self) -> ScriptResult<()> {
-        self.check_stale_reads()?;
         for (key, list, elements) in &self.dotted_keys.collected_lists {
             if matches!(list, Value::List(index) if self.heap.lists[*index].content != *elements) {
                 return Err(create_argument_error(format!(
@@ -572,6 +604,14 @@ impl<'a> Run<'_, 'a> {
         }
     }
 
+    /// Removes a literal `key` that the row does not have, so the effect can remain a patch.
+    fn drop_unstored_key(&mut self, map: Value<'a>, key: &'a str) -> ScriptResult<()> {
+        let has_removed_key = self.has_removed_key;
+        self.store_literal_key(map, key, None)?;
+        self.has_removed_key = has_removed_key;
+        Ok(())
+    }
+
     fn apply_change(
         &mut self,
         tree: &SourceTree<'a>,
@@ -580,10 +620,7 @@ impl<'a> Run<'_, 'a> {
         change: KeyChange<'a>,
     ) -> ScriptResult<()> {
         let value = self.find_literal_key(map, key)?;
-        // The row does not have this key, so the effect can remain a patch.
-        let has_removed_key = self.has_removed_key;
-        self.store_literal_key(map, key, None)?;
-        self.has_removed_key = has_removed_key;
+        self.drop_unstored_key(map, key)?;
         if self.is_prediction && map == Value::Source {
             // A prediction ignores the removal of a member, and both spellings together are an invalid document.
             self.members

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use freshdex_core::json::{JsonReader, JsonValue, write_string};
 use freshdex_core::{Error, Result};
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Effect<'a> {
     /// `ctx.op` after the run.
     pub operation: &'a str,
@@ -15,7 +15,7 @@ pub struct Effect<'a> {
 }
 
 /// The members of the old source that are dropped before the changed ones are added.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) enum Removal<'a> {
     /// The changed members, which keep all keys of their objects.
     Merged(BTreeSet<&'a str>),

@@ -12,7 +12,7 @@ use freshdex_core::{Error, Schema};
 use crate::accesses::Accesses;
 use crate::arithmetic::{apply_numeric_operator, is_number, negate_number};
 use crate::code::{BinaryOperator, Instruction, ScriptCall, Type};
-use crate::dotted_keys::DottedKeys;
+use crate::dotted_keys::{DottedKeys, create_conflict_error};
 use crate::effect::{Effect, Removal};
 use crate::heap::{Entries, Heap, Origin};
 use crate::value::{ScriptResult, Value, create_argument_error};
@@ -83,17 +83,15 @@ impl<'a> Interpreter<'a> {
         row: RowMetadata<'a>,
         source_json: &'a str,
     ) -> Result<Effect<'a>, ScriptError> {
-        let (code, work_bytes) = (self.call.code, self.get_work_bytes());
-        let read_member = &mut |_| None;
-        let effect = self.start_run(row, read_member).and_then(|mut run| {
+        let work_bytes = self.get_work_bytes();
+        let effect = self.compute_effect(row, &mut |_| None, |run| {
             run.source = run
                 .heap
                 .import_value(SourceValue::Json(source_json), Origin::Script)?;
             if let Value::Map(index) = run.source {
                 run.register_map("", index);
             }
-            run.execute_code(code)?;
-            run.create_effect()
+            Ok(())
         });
         self.heap.work_bytes.update(|total| total + work_bytes);
         effect
@@ -106,10 +104,40 @@ impl<'a> Interpreter<'a> {
         row: RowMetadata<'a>,
         read_member: &mut dyn FnMut(&'a str) -> Option<SourceValue<'a>>,
     ) -> Result<Effect<'a>, ScriptError> {
+        self.compute_effect(row, read_member, |_| Ok(()))
+    }
+
+    /// Runs the script after `prepare_run`. If a dotted key has read a value of a replaced object, the script runs again
+    /// with that of the assigned object, and fails unless the effects are equal. The work of both runs is added.
+    fn compute_effect(
+        &mut self,
+        row: RowMetadata<'a>,
+        read_member: MemberReader<'_, 'a>,
+        prepare_run: impl Fn(&mut Run<'_, 'a>) -> ScriptResult<()>,
+    ) -> ScriptResult<Effect<'a>> {
         let code = self.call.code;
         let mut run = self.start_run(row, read_member)?;
+        prepare_run(&mut run)?;
         run.execute_code(code)?;
-        run.create_effect()
+        let stale_keys = run.take_stale_keys()?;
+        let effect = run.create_effect();
+        let Some(&(_, key)) = stale_keys.first().filter(|_| !self.needs_whole_source()) else {
+            return effect;
+        };
+        let effect = effect.map_err(|_| create_conflict_error(key))?;
+        let (work_bytes, has_dotted_key) = (self.get_work_bytes(), self.has_found_dotted_key());
+        let is_confirmed = self.start_run(row, read_member).and_then(|mut run| {
+            prepare_run(&mut run)?;
+            run.dotted_keys.redirected_keys = stale_keys;
+            run.execute_code(code)?;
+            Ok(run.take_stale_keys()?.is_empty() && run.create_effect()? == effect)
+        });
+        self.heap.work_bytes.update(|total| total + work_bytes);
+        self.heap.has_stored_dotted_key |= has_dotted_key;
+        match is_confirmed {
+            Ok(true) => Ok(effect),
+            _ => Err(create_conflict_error(key)),
+        }
     }
 
     /// Like [`Self::run_on_members`], for any source that is a JSON object.
@@ -129,12 +157,10 @@ impl<'a> Interpreter<'a> {
             Ok::<(), Error>(())
         });
         result.map_err(|error| create_argument_error(error.message))?;
-        let code = self.call.code;
         let read_member = &mut |name| members.get(name).copied();
-        let effect = self.start_run(row, read_member).and_then(|mut run| {
+        let effect = self.compute_effect(row, read_member, |run| {
             run.heap.has_stored_dotted_key = members.keys().any(|name| run.is_dotted_key("", name));
-            run.execute_code(code)?;
-            run.create_effect()
+            Ok(())
         });
         if self.needs_whole_source() {
             return self.repeat_on_whole_source(row, source_json);
@@ -384,7 +410,7 @@ impl<'a> Run<'_, 'a> {
     }
 
     fn apply_operator(
-        &self,
+        &mut self,
         operator: BinaryOperator,
         left: Value<'a>,
         right: Value<'a>,
@@ -395,7 +421,7 @@ impl<'a> Run<'_, 'a> {
                 .heap
                 .create_string(&[&left.format_scalar()?, &right.format_scalar()?]),
             (Equal | NotEqual, _, _) if !is_number(left) || !is_number(right) => {
-                let is_equal = self.heap.are_equal(left, right, 0)?;
+                let is_equal = self.are_equal(left, right, 0)?;
                 Ok(Value::Boolean(is_equal == (operator == Equal)))
             }
             _ => apply_numeric_operator(operator, left, right),

@@ -270,7 +270,6 @@ impl<'a> Run<'_, 'a> {
             _ if method.is_static() => call_math_function(method, arguments),
             (Value::Null, _) => Err(create_method_error(receiver, method)),
             (_, Method::Equals) => self
-                .heap
                 .are_equal(receiver, arguments[0], 0)
                 .map(Value::Boolean),
             (_, Method::ToString) => self.heap.create_string(&[&receiver.format_scalar()?]),
@@ -318,13 +317,14 @@ impl<'a> Run<'_, 'a> {
                     return Err(key.create_cast_error(Type::Map));
                 };
                 self.cancel_removals(Value::Map(other), map)?;
+                self.cancel_assignments(Value::Map(other), map)?;
                 self.copy_removals(Value::Map(other), map)?;
                 for (key, value) in self.heap.maps[other].content.clone() {
                     self.heap.count_work(ELEMENT_WORK_BYTES)?;
                     let stored_path = self.find_stored_path(Value::Map(other), key);
                     self.set_element(map, Value::String(key), value)?;
                     if let Some(path) = stored_path {
-                        self.track_copy(map, key, path);
+                        self.track_copy(map, key, value, path);
                     }
                 }
                 self.copy_assignments(Value::Map(other), map)?;

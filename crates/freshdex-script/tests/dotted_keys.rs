@@ -350,3 +350,106 @@ fn random_script_has_the_values_of_independent_dotted_keys() {
         }
     }
 }
+
+/// Returns a statement that uses only the dotted spelling. It stores what it reads in `r`.
+fn generate_copy_statement(random: &mut StdRng) -> String {
+    let [left, right] = [(); 2].map(|()| ["$", "$", "m", "n"].choose(random).unwrap());
+    let key = ["a.x", "a.x", "a.y", "a.i.x"].choose(random).unwrap();
+    let number = random.random_range(1..4);
+    match random.random_range(0..11) {
+        0..3 => format!("{left}.putAll({right});"),
+        3 | 4 => format!("{left}['{key}'] = {number};"),
+        5 => format!("r.add({left}.remove('{key}'));"),
+        6 => format!("r.add({left}['{key}']);"),
+        7 => format!("{left}.putIfAbsent('{key}', {number});"),
+        8 => format!("{left}.clear();"),
+        9 => format!("r.add({left} == {right});"),
+        _ => format!("$ = {right};"),
+    }
+}
+
+/// The model is a run without a mapping on a row that has the dotted keys, as in OpenSearch.
+#[test]
+fn random_copies_have_the_values_of_literal_dotted_keys() {
+    let schema = create_schema();
+    let nested_source = json!({"a": {"x": 1, "i": {"x": 2}, "l": 5}});
+    let dotted_source = json!({"a.x": 1, "a.i.x": 2, "a.l": 5});
+    for seed in 0..20_000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let statement_count = random.random_range(2..14);
+        let statements =
+            String::from_iter((0..statement_count).map(|_| generate_copy_statement(random)));
+        let script =
+            format!("def r = []; def m = [:]; def n = ['a.x': 0, 'a.y': 0]; {statements} $.r = r");
+        let expected = run_script(&Schema::default(), &dotted_source, &script).unwrap();
+        let actual = run_script(&schema, &nested_source, &script)
+            .unwrap_or_else(|error| panic!("seed {seed}: {script}: {error:?}"));
+        let has_both_spellings = ["a.x", "a.y", "a.i.x"].iter().any(|key| {
+            actual.get(key).is_some()
+                && actual
+                    .pointer(&format!("/{}", key.replace('.', "/")))
+                    .is_some()
+        });
+        assert!(!has_both_spellings, "seed {seed}: {script}: {actual}");
+        let [actual, expected] = [actual, expected].map(|source| {
+            let mut values = BTreeMap::new();
+            collect_values(&source, "", &mut values);
+            values
+        });
+        assert_eq!(actual, expected, "seed {seed}: {script}");
+    }
+}
+
+#[test]
+fn put_all_replaces_and_restores_dotted_keys() {
+    check_copy_cases(&[
+        ("def n = ['a.x': 0]; n.putAll($); $.putAll(n)", Some(1)),
+        ("def n = ['a.x': 0]; n.putAll($); $ = n", Some(1)),
+        (
+            "$.remove('a.x'); def n = ['a.x': 0]; n.putAll($); $ = n",
+            Some(0),
+        ),
+        (
+            "m.a = m.a ?: [:]; def n = ['a.x': 0]; n.putAll(m); n['a.x'] += 5; $ = n",
+            Some(6),
+        ),
+        ("$['a.x'] = 5; $.putAll(m)", Some(1)),
+        ("$.clear(); $.putAll(m); $['a.x'] += 5", Some(6)),
+        ("$.clear(); $.putAll(m); $.remove('a.x')", None),
+        ("$.remove('a.x'); if (m.equals($)) $ = m", None),
+    ]);
+}
+
+#[test]
+fn unused_value_of_a_replaced_object_is_no_conflict() {
+    let expected = json!({"a": {"x": 6}});
+    let cases = [
+        (
+            "$.a = ['x': 6]; $.a.putIfAbsent('x', $['a.x'])",
+            expected.clone(),
+        ),
+        (
+            "$.a = ['x': 6]; if (!$.containsKey('a.x')) $.a.y = 0",
+            expected.clone(),
+        ),
+        (
+            "$.a = ['x': 6]; def old = $['a.x']; $.a.x = $.a.x ?: old",
+            expected,
+        ),
+        (
+            "$.a = ['x': 6]; $.a.putIfAbsent('x', $['a.x']); $.a.putIfAbsent('y', $['a.y'])",
+            json!({"a": {"x": 6, "y": 2}}),
+        ),
+        (
+            "$.a = params.a.i; $.a.l.add(3); $.a.putIfAbsent('x', $['a.x'])",
+            json!({"a": {"x": 8, "l": [3]}}),
+        ),
+        ("$.a = [:]; $.r = $.containsKey('a.x')", Value::Null),
+        ("$.a = ['x': 6]; $.a.x += $['a.x']", Value::Null),
+        (
+            "$.a = ['x': 6]; if ($['a.x'] == 1) ctx.op = 'delete'",
+            Value::Null,
+        ),
+    ];
+    check_cases(&json!({"a": {"x": 1, "y": 2}}), &cases);
+}

@@ -13,19 +13,22 @@ use freshdex_core::{Error, Schema, Version};
 use freshdex_script::{Effect, Interpreter, RowMetadata};
 
 use super::ChangeByQuery;
+use super::patch::remove_unchanged_values;
 use crate::error::ApiError;
-use crate::write::{Action, ActionMetadata, collect_dotted_keys, validate_document};
+use crate::write::{Action, ActionMetadata, Batch, collect_dotted_keys, validate_document};
 
-/// A batch ends with the row at which its scripts have done this much work.
+/// A batch ends with the row at which the first runs of its script, or the second runs, have done this much work.
 const MAX_WORK_BYTES: usize = 8 << 20;
 
 pub(super) struct Edit {
     pub key: String,
     sequence_number: Version,
     action: Action,
-    pub body: String,
+    body: String,
     /// The row after a patch, if it may have values that `dynamic` now maps.
-    pub unmapped_source: Option<String>,
+    unmapped_source: Option<String>,
+    /// The values that the script has changed, if `body` is a whole row in place of a patch.
+    replaced_patch: Option<String>,
 }
 
 impl Edit {
@@ -36,13 +39,41 @@ impl Edit {
             action,
             body,
             unmapped_source: None,
+            replaced_patch: None,
         }
     }
 
-    pub fn create_metadata(&self) -> ActionMetadata<'_> {
+    pub fn get_size_bytes(&self) -> usize {
+        let texts = self.unmapped_source.iter().chain(&self.replaced_patch);
+        self.key.len() + self.body.len() + texts.map(String::len).sum::<usize>()
+    }
+
+    /// `schema` and `semantics` are those of `batch`.
+    pub fn add_to_batch(
+        &self,
+        batch: &mut Batch,
+        schema: &Schema,
+        semantics: SemanticsVersion,
+    ) -> Result<(), ApiError> {
+        let is_valid = |json| validate_document(schema, semantics, json).is_ok();
         let mut metadata = ActionMetadata::new(self.action, Some(self.key.as_str().into()));
         metadata.is_rewritten_row = true;
-        metadata.with_sequence_number(self.sequence_number)
+        // As with the patch, only the changed values must fit the fields that were added after the snapshot.
+        metadata.is_unchecked = semantics >= SemanticsVersion::V3
+            && self.replaced_patch.as_deref().is_some_and(is_valid)
+            && !is_valid(&self.body);
+        let unmapped_source = match metadata.is_unchecked && schema.may_add_fields() {
+            true => Some(&self.body),
+            false => self.unmapped_source.as_ref(),
+        };
+        batch.push_item(
+            &metadata.with_sequence_number(self.sequence_number),
+            Ok(&self.body),
+        )?;
+        if let Some(source_json) = unmapped_source {
+            batch.add_stored_fields(source_json)?;
+        }
+        Ok(())
     }
 }
 
@@ -71,7 +102,8 @@ pub(super) fn create_edits(
         edits.push(match &mut interpreter {
             _ if work_bytes >= MAX_WORK_BYTES => break,
             Some(interpreter) => {
-                let (effect, mut edit) = run_script(change, interpreter, document)?;
+                let effect = run_script(interpreter, document)?;
+                let mut edit = create_edit(change, document, &effect)?;
                 work_bytes += interpreter.get_work_bytes();
                 if let Some(edit) = &mut edit
                     && change.reads_whole_source
@@ -88,8 +120,22 @@ pub(super) fn create_edits(
     }
     // As in an update, the script sees the fields that its results add.
     if let Some(mut interpreter) = extended_schema.as_ref().and_then(create_interpreter) {
+        let mut work_bytes = 0;
         for index in repeated_indexes {
-            edits[index] = run_script(change, &mut interpreter, &hits[index].document)?.1;
+            if work_bytes >= MAX_WORK_BYTES {
+                edits.truncate(index);
+                break;
+            }
+            let document = &hits[index].document;
+            let effect = run_script(&mut interpreter, document)?;
+            work_bytes += interpreter.get_work_bytes();
+            edits[index] = create_edit(change, document, &effect)?;
+            // A dotted key now changes its whole object, whose other values may not fit the fields of other rows.
+            if let Some(edit) = &mut edits[index]
+                && edit.action == Action::Update
+            {
+                edit.body = create_patch_body(&extract_changed_values(document, &effect)?);
+            }
         }
     }
     let hit_count = edits.len();
@@ -97,14 +143,24 @@ pub(super) fn create_edits(
 }
 
 /// The patch is forced, so that the row enters the indexes of fields that were added after its last write.
+fn create_patch_body(patch_json: &str) -> String {
+    [r#"{"detect_noop":false,"doc":"#, patch_json, "}"].concat()
+}
+
+/// Returns the patch of `effect` without the nested values that `document` already has.
+fn extract_changed_values(document: &Document, effect: &Effect<'_>) -> Result<String, Error> {
+    let patch_json = decode_text(&effect.members_json)?;
+    let changed_json = remove_unchanged_values(patch_json, get_source_json(document)?, 0)?;
+    Ok(decode_text(&changed_json)?.to_owned())
+}
+
 fn create_patch(
     change: &ChangeByQuery,
     document: &Document,
     effect: Option<&Effect<'_>>,
 ) -> Result<Edit, Error> {
     let members_json = effect.map_or(Ok("{}"), |effect| decode_text(&effect.members_json))?;
-    let body = [r#"{"detect_noop":false,"doc":"#, members_json, "}"].concat();
-    let mut edit = Edit::new(document, Action::Update, body);
+    let mut edit = Edit::new(document, Action::Update, create_patch_body(members_json));
     let schema = &change.index.definition.schema;
     let source_json = decode_text(&document.source_json)?;
     if change.reads_whole_source
@@ -142,19 +198,16 @@ fn get_source_json(document: &Document) -> Result<&str, Error> {
 }
 
 fn run_script<'a>(
-    change: &ChangeByQuery,
     interpreter: &mut Interpreter<'a>,
     document: &'a Document,
-) -> Result<(Effect<'a>, Option<Edit>), ApiError> {
+) -> Result<Effect<'a>, ApiError> {
     let source_json = get_source_json(document)?;
     let row = RowMetadata {
         key: &document.key,
         document_version: Some(document.document_version),
     };
-    let effect = (interpreter.run_on_source(row, source_json))
-        .map_err(|error| ApiError::from_script_error("runtime", &error))?;
-    let edit = create_edit(change, document, source_json, &effect)?;
-    Ok((effect, edit))
+    (interpreter.run_on_source(row, source_json))
+        .map_err(|error| ApiError::from_script_error("runtime", &error))
 }
 
 /// Apply can have a newer mapping than `schema`, with which one spelling of a field replaces the other.
@@ -194,7 +247,11 @@ fn prepare_dotted_keys(
         has_overlapping_keys(schema, "", &JsonValue::parse_source(new_json)?) && is_valid(new_json)
     };
     if needs_whole_row {
+        let replaced_patch = (effect.is_patch() && is_valid(new_json))
+            .then(|| extract_changed_values(document, effect))
+            .transpose()?;
         *edit = Edit::new(document, Action::Index, new_json.to_owned());
+        edit.replaced_patch = replaced_patch;
     }
     Ok(false)
 }
@@ -238,7 +295,6 @@ fn has_overlapping_keys(schema: &Schema, path: &str, value: &JsonValue<'_>) -> b
 fn create_edit(
     change: &ChangeByQuery,
     document: &Document,
-    source_json: &str,
     effect: &Effect<'_>,
 ) -> Result<Option<Edit>, ApiError> {
     match effect.operation {
@@ -248,7 +304,7 @@ fn create_edit(
         "index" if change.reads_whole_source => Ok(Some(Edit::new(
             document,
             Action::Index,
-            decode_text(&effect.create_source(source_json)?)?.to_owned(),
+            decode_text(&effect.create_source(get_source_json(document)?)?)?.to_owned(),
         ))),
         "index" => Err(ApiError::from_invalid_document(Error::invalid_request(
             format!(

@@ -5,6 +5,7 @@
 mod edit;
 mod interruption;
 mod membership;
+mod patch;
 mod progress;
 mod request;
 mod runner;

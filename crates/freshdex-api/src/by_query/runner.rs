@@ -87,12 +87,7 @@ pub(super) fn is_refusal(error: &ApiError) -> bool {
 }
 
 fn measure_edits(edits: &[Arc<Edit>]) -> usize {
-    edits
-        .iter()
-        .map(|edit| {
-            edit.key.len() + edit.body.len() + edit.unmapped_source.as_ref().map_or(0, String::len)
-        })
-        .sum()
+    edits.iter().map(|edit| edit.get_size_bytes()).sum()
 }
 
 impl Runner<'_> {
@@ -350,21 +345,17 @@ impl Runner<'_> {
         loop {
             let index = self.find_index(lookup).await?;
             api.service.check_write_admission(&index, size_bytes)?;
+            let definition = index.definition.clone();
+            let semantics = api.service.get_cluster_version().get_semantics();
             let mut batch = Batch::new(
-                Target::Index(
-                    index.definition.clone(),
-                    api.service.get_cluster_version().get_semantics(),
-                ),
+                Target::Index(definition.clone(), semantics),
                 size_bytes,
                 edits.len(),
             );
             let edits = edits.to_vec();
             let encode = move || {
                 for edit in edits {
-                    batch.push_item(&edit.create_metadata(), Ok(&edit.body))?;
-                    if let Some(source_json) = &edit.unmapped_source {
-                        batch.add_stored_fields(source_json)?;
-                    }
+                    edit.add_to_batch(&mut batch, &definition.schema, semantics)?;
                 }
                 Ok(batch)
             };
