@@ -153,6 +153,10 @@ impl<'a> Run<'_, 'a> {
     pub fn track_copy(&mut self, map: Value<'a>, key: &'a str, value: Value<'a>, path: &'a str) {
         let entry_id = create_entry_id(map, key);
         self.dotted_keys.copied_keys.insert(entry_id, path);
+        // A dotted key that the row has stored does not replace its nested form.
+        if self.find_key_path(map, key) == Some(path) {
+            self.dotted_keys.changed_keys.remove(&entry_id);
+        }
         if self.find_child_path(path, key).is_none() {
             return;
         }

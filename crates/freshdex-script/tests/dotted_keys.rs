@@ -453,3 +453,24 @@ fn unused_value_of_a_replaced_object_is_no_conflict() {
     ];
     check_cases(&json!({"a": {"x": 1, "y": 2}}), &cases);
 }
+
+#[test]
+fn copy_keeps_both_stored_spellings() {
+    let source = json!({"a": {"x": 1}, "a.x": 2});
+    let cases = [
+        ("def m = [:]; m.putAll($); $ = m", source.clone()),
+        (
+            "def m = [:]; m.putAll($); $.clear(); $.putAll(m)",
+            source.clone(),
+        ),
+        (
+            "def m = [:]; m.putAll($); m.remove('a.x'); $ = m",
+            json!({"a": {"x": 1}}),
+        ),
+        (
+            "def m = [:]; m.putAll($); m['a.x'] = 5; $ = m",
+            json!({"a.x": 5}),
+        ),
+    ];
+    check_cases(&source, &cases);
+}
