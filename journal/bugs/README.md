@@ -245,6 +245,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Pages of a point in time repeated rows with a decay from `now`](new-pit-pages-with-now.md)
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
 - [An interrupted takeover discarded the cache's proof of a lost log end](new-position-proof-used-once.md)
+- [A drain's probe left a new index red](new-probe-before-manifest.md)
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
 - [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
 - [A store that is slow at random makes single nodes unhealthy](new-random-slow-store.md)
@@ -296,6 +297,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
+- [Seeds with large writes exceeded the simulator's memory limit](new-simulator-retains-large-writes.md)
 - [A store that was slow for both nodes made a drain stop writes (open in part)](new-slow-store-blocks-drain.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
 - [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
@@ -348,6 +350,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
+- [A segment that returned after an upgrade was deleted without a report (open in part)](new-upgrade-drops-epoch-ends.md)
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)

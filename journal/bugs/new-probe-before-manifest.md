@@ -6,6 +6,6 @@
 
 **Fix.** Neither `find_manifest` nor `is_log_lost` counts probe files. That covers every sender and every late PUT, and opens a shard that has such a file and no repair marker yet.
 
-**Test.** `probe_file_before_the_first_manifest_proves_no_loss` failed in 4 of 4 seeds.
+**Test.** `probe_file_before_the_first_manifest_proves_no_loss` failed in 4 of 4 seeds. The tester's script now passes. Simulation seed 5036839 had failed for the same reason.
 
 **Cost.** None.
