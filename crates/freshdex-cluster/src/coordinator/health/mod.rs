@@ -67,6 +67,18 @@ pub(crate) struct Diagnosis {
     relapse_count: u32,
 }
 
+impl Diagnosis {
+    fn get_backoff_factor(&self) -> u32 {
+        2_u32
+            .saturating_pow(self.relapse_count)
+            .min(MAX_BACKOFF_FACTOR)
+    }
+
+    fn get_recovery_period(&self) -> Duration {
+        RECOVERY_PERIOD * self.get_backoff_factor().min(MAX_RECOVERY_BACKOFF_FACTOR)
+    }
+}
+
 /// The part of the model that every node is sent, and from which the next coordinator continues.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct HealthSummary {
@@ -199,20 +211,15 @@ impl HealthModel {
 
     fn relax_diagnoses(&mut self, now: Time) {
         self.summary.diagnoses.retain(|node_id, diagnosis| {
-            let backoff_factor = 2_u32
-                .saturating_pow(diagnosis.relapse_count)
-                .min(MAX_BACKOFF_FACTOR);
             let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
-            let max_severity = if healthy_duration
-                < RECOVERY_PERIOD * backoff_factor.min(MAX_RECOVERY_BACKOFF_FACTOR)
-            {
+            let max_severity = if healthy_duration < diagnosis.get_recovery_period() {
                 Severity::Degraded
             } else {
                 Severity::HoldDown
             };
             diagnosis.severity = diagnosis.severity.min(max_severity);
             diagnosis.refuses_writes &= healthy_duration < RECOVERY_PERIOD;
-            healthy_duration < HOLD_DOWN_PERIOD * backoff_factor
+            healthy_duration < HOLD_DOWN_PERIOD * diagnosis.get_backoff_factor()
         });
         self.last_symptom_times
             .retain(|node_id, _| self.summary.diagnoses.contains_key(node_id));
@@ -252,8 +259,12 @@ impl HealthModel {
             .iter()
             .copied()
             .find(|symptom| symptom.delays_messages());
+        // `limit_unhealthy_nodes` ends a diagnosis before its recovery period, even in a gap of a lasting fault.
+        let has_recovered = previous.is_some_and(|previous| {
+            now >= self.last_symptom_times[&node_id] + previous.get_recovery_period()
+        });
         // A returning node has no roles, so its silence has cost the others little.
-        let is_relapse = symptom != Symptom::MissedReports;
+        let is_relapse = has_recovered && symptom != Symptom::MissedReports;
         let mut diagnosis = Diagnosis {
             severity: match symptom {
                 Symptom::PutFailure => Severity::WithoutStore,

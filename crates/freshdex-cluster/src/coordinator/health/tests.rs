@@ -263,6 +263,16 @@ fn failure_that_passes_from_node_to_node_leaves_one_ready() {
 }
 
 #[test]
+fn symptom_within_the_recovery_period_is_no_relapse() {
+    let mut cluster = TestCluster::new(3);
+    for node in [0, 1, 2].repeat(4) {
+        cluster.run_fault(Fault::FullCache, &[node], 1);
+    }
+    assert_eq!(cluster.run_fault(Fault::FullCache, &[], 2.5), [2]);
+    assert!(cluster.run_fault(Fault::FullCache, &[], 1).is_empty());
+}
+
+#[test]
 fn slow_put_of_one_node_is_compared_with_the_slowest_of_the_others() {
     let mut cluster = TestCluster::new(3);
     assert!(
