@@ -378,7 +378,9 @@ impl Replica {
                     };
                     engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);
-                    let has_backlog = engine.get_pressure() > 0.0;
+                    let awaits_final_flush = context.state.is_index_closed(key.index_id)
+                        && !engine.storage.get_manifest().is_terminal;
+                    let has_backlog = engine.get_pressure() > 0.0 || awaits_final_flush;
                     self.has_stalled_uploads =
                         self.events.host.poll_uploads(context.now, has_backlog);
                 }

@@ -40,7 +40,8 @@ pub(super) struct StallMonitor {
 }
 
 impl ReplicaHost {
-    /// Returns whether an owner's uploads or disk writes are stalled. `has_backlog` means that it exerts admission pressure.
+    /// Returns whether an owner's uploads or disk writes are stalled. `has_backlog` means that it exerts admission pressure,
+    /// or that writes wait for its final flush in a split.
     pub(super) fn poll_uploads(self: &Arc<Self>, now: Time, has_backlog: bool) -> bool {
         let monitor = &mut *self.stall_monitor.lock();
         let is_still_slow = has_backlog

@@ -1,6 +1,7 @@
 //! A shard moves to a node that the store serves better, and stays where it is if all nodes share a fault.
 
 mod drain_targets;
+mod final_flushes;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
