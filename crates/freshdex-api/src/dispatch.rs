@@ -187,6 +187,7 @@ impl Api {
             start_time,
             class: &mut trace.class,
             is_disconnected: connection.is_disconnected.clone(),
+            confirmation_round: Arc::default(),
             is_connection_reused: connection.is_reused,
             unconfirmed_index: None,
             lookup: IndexLookup::default(),

@@ -126,12 +126,17 @@ impl Gateway {
         if operations.is_some() {
             credit.reserve_bytes(size_bytes as u64)?;
         }
-        let round = self.commit_confirmation.request_round();
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
-        if self.get_cluster_version() < ClusterVersion::V3 {
+        let request_round = || self.commit_confirmation.request_round();
+        let round = if self.get_cluster_version() < ClusterVersion::V3 {
+            // `index` can become outdated during this wait, so a repetition must not wait again.
+            let round = *origin.confirmation_round.get_or_init(request_round);
             Box::pin(self.confirm_before_sending(round)).await?;
-        }
+            round
+        } else {
+            request_round()
+        };
         let request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,

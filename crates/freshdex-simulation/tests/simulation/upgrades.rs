@@ -1,10 +1,20 @@
 //! A rolling upgrade to the next cluster version, under load.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::ErrorKind;
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
+use freshdex_core::service::WriteOrigin;
+use freshdex_simulation::catalog_changes::encode_rows;
+use freshdex_simulation::cluster::create_node_config;
+use freshdex_simulation::store::{Method, StoreFault};
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 3,
@@ -114,5 +124,64 @@ fn cluster_version_waits_for_a_node_that_left_before_a_full_stop() {
             "the version did not rise within {delay:?}"
         );
         Ok(())
+    });
+}
+
+#[test]
+fn new_fields_do_not_starve_a_gateway_with_slow_gets_during_an_upgrade() {
+    let config = NodeConfig {
+        max_cluster_version: 2,
+        ..create_node_config()
+    };
+    run_directed_with_config(4, TOPOLOGY, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let (coordinators, gateways): (Vec<_>, Vec<_>) =
+            (cluster.list_gateways().into_iter()).partition(|node| node.is_coordinator());
+        let creation = coordinators[0].call_node(|node| async move {
+            node.create_index(parse_index_definition("growing", b"{}")?)
+                .await
+        });
+        creation.await.context("the coordinator has stopped")??;
+        let slow_machine = gateways[0].process.machine;
+        cluster.store.add_rule(15 * SECOND, move |request| {
+            (request.machine == slow_machine && request.method == Method::Get)
+                .then_some(StoreFault::DelayReply(SECOND * 4 / 5))
+        });
+        let additions = coordinators[0].call_node(|node| async move {
+            for number in 0..40 {
+                let field_name = format!("field{number}");
+                let change = CatalogChange::MergeMappings {
+                    index_names: vec!["growing".to_owned()],
+                    mappings_json: json!({"properties": {field_name: {"type": "long"}}})
+                        .to_string(),
+                };
+                node.change_catalog(change).await?;
+                sleep(SECOND / 10).await;
+            }
+            Ok(())
+        });
+        // Like the REST layer, this passes one origin to all attempts.
+        let write = gateways[0].call_node(|node| async move {
+            let origin = WriteOrigin::default();
+            loop {
+                let index = node.find_index("growing").await?;
+                let shards = encode_rows(&index, OperationKind::Index, &["key"], &json!({}))?;
+                match node
+                    .write_client_batch(&index, shards, origin.clone())
+                    .await
+                {
+                    Err(error) if error.kind == ErrorKind::OutdatedDefinition => {}
+                    result => return result,
+                }
+            }
+        });
+        let result = timeout(3 * SECOND, write)
+            .await
+            .context("the write has not committed within 3 s")?;
+        result.context("the gateway has stopped")??;
+        let result: freshdex_core::Result<()> =
+            additions.await.context("the coordinator has stopped")?;
+        sleep(15 * SECOND).await;
+        Ok(result?)
     });
 }
