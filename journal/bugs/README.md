@@ -276,6 +276,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
 - [A script's result still depended on a later item of its bulk (partly open)](new-script-comparison-has-gaps.md)
 - [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
+- [A node stayed unhealthy for 24 s after overlapping faults on most nodes](new-early-recovery-counts-as-relapse.md)
 - [The upgrade's checklist lacked five changed answers](new-unlisted-incompatible-changes.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
@@ -315,6 +316,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
 - [Two simulations of splits depended on their schedule](new-split-simulations-depend-on-their-schedule.md)
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
+- [A split failed writes beside an owner that could not upload table files](new-split-waits-for-stalled-uploads.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
 - [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
@@ -354,6 +356,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
+- [During an upgrade, new fields starved the writes of a node with slow GETs](new-upgrade-write-starved-by-fields.md)
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
 - [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
