@@ -6,6 +6,8 @@ A `_source` parameter in the URL, the date pattern `X`, `include: []` and metada
 **Cause.** Each was changed to follow OpenSearch 3.5, without a row among the changelog's incompatible changes.
 
 **Fix.** The changelog has those rows. The answers are unchanged: ignoring the `null` would differ from OpenSearch, with which `query_cases.py` compares such ranges.
-A 400 for such a range in a change by query was not attempted.
+A row in the changelog alone would still let an unchanged program delete every row, so a change by query with such a range is a 400.
 
-**Test.** None, because only the documentation has changed.
+**Test.** `change_by_query_refuses_a_null_that_cancels_a_range_bound` failed before the fix.
+
+**Cost.** Such a program must omit the `null`. Until then its changes fail, and its searches lack the bound.

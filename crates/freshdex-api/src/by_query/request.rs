@@ -43,6 +43,12 @@ fn parse_selection(
 ) -> freshdex_core::Result<Search> {
     let parse_body = |schema: &Schema| parse_search(schema, body, &Parameters::default());
     let mut search = parse_body(&definition.schema)?;
+    if let Some(name) = &search.cancelled_bound_field {
+        return Err(Error::invalid_request(format!(
+            "[range] on [{name}] has a bound and then null for the same side, which would remove the bound \
+             and change other rows; omit the null"
+        )));
+    }
     let mut patterns = std::mem::take(&mut search.field_patterns);
     patterns.extend(search.searches_all_fields.then(|| "*".to_owned()));
     let mut fields = StoredOnlyFields::from_definition(definition)?;

@@ -179,6 +179,7 @@ impl QueryParser<'_> {
             let [inclusive_key, exclusive_key, legacy_key, legacy_flag_key] = keys;
             options.take_hints(&keys);
             let (mut bound, mut is_inclusive) = (&JsonValue::Null, true);
+            let mut has_any_bound = false;
             // As in OpenSearch, each key overrides those that precede it.
             for (key, value) in body.expect_object(name)? {
                 if key == inclusive_key || key == exclusive_key {
@@ -188,6 +189,10 @@ impl QueryParser<'_> {
                 } else if key == legacy_flag_key && *value != JsonValue::Null {
                     is_inclusive = value.expect_boolean(key)?;
                 }
+                has_any_bound |= *bound != JsonValue::Null;
+            }
+            if has_any_bound && *bound == JsonValue::Null {
+                self.cancelled_bound_field = Some(name.to_owned());
             }
             Ok(match bound {
                 JsonValue::Null => Some(Bound::Unbounded),

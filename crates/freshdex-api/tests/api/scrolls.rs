@@ -331,6 +331,31 @@ async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
     );
 }
 
+#[tokio::test]
+async fn change_by_query_refuses_a_null_that_cancels_a_range_bound() {
+    for (bounds, is_refused) in [
+        (r#"{"gt":null,"gte":null,"lt":2,"lte":null}"#, true),
+        (r#"{"from":2,"gt":null}"#, true),
+        (r#"{"lt":null,"lte":2,"gt":null}"#, false),
+        (r#"{"lt":2,"lte":null,"to":3}"#, false),
+        (r#"{"from":null,"to":2,"include_upper":null}"#, false),
+    ] {
+        let range = format!(r#"{{"range":{{"price":{bounds}}}}}"#);
+        let body = format!(r#"{{"query":{{"bool":{{"filter":{range}}}}}}}"#);
+        for endpoint in ["_delete_by_query", "_update_by_query", "_search"] {
+            let (server, _) = open_scroll().await;
+            let request_line = format!("POST /shop/{endpoint}");
+            let response = server.send_request(&request_line, &body).await;
+            if is_refused && endpoint != "_search" {
+                response.assert_error(400, "[range] on [price]");
+                assert!(server.lock_state().write_attempts.is_empty());
+            } else {
+                response.expect_json(200);
+            }
+        }
+    }
+}
+
 /// Starts a task that deletes `a`, and `b` 1,000 s later. Returns the task's id.
 async fn start_throttled_deletion(server: &TestServer) -> String {
     let request_line = "POST /shop/_delete_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
