@@ -258,6 +258,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
 - [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
+- [A standby with slow downloads reported replaced files as missing](new-replaced-file-reported-missing.md)
 - [A restart soon after a wide split exhausted the node's memory](new-restart-after-split-exhausts-memory.md)
 - [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
@@ -277,6 +278,8 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script's result still depended on a later item of its bulk (partly open)](new-script-comparison-has-gaps.md)
 - [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
 - [A node stayed unhealthy for 24 s after overlapping faults on most nodes](new-early-recovery-counts-as-relapse.md)
+- [Equally slow downloads stop writes if every node is a standby (open)](new-shared-slow-downloads-stop-writes.md)
+- [A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)](new-shared-slow-index-puts.md)
 - [The upgrade's checklist lacked five changed answers](new-unlisted-incompatible-changes.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
@@ -352,6 +355,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
+- [During an upgrade, a drain to a node that cannot read the store stops writes (open)](new-upgrade-drain-to-unreadable-target.md)
 - [A segment that returned after an upgrade was deleted without a report (open in part)](new-upgrade-drops-epoch-ends.md)
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)

@@ -28,6 +28,7 @@ mod replica_limit;
 mod replication;
 mod search_phases;
 mod shard_health;
+mod shared_store_faults;
 mod slow_nodes;
 mod splits;
 mod store_faults;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::{Error, Result, Timestamp};
+use freshdex_core::{Error, ErrorKind, Result, Timestamp};
 use freshdex_runtime::{Pool, contain_panic};
 use freshdex_shard::{Job, MergeGoal, TableEdit};
 use freshdex_wal::{Epoch, Versioned};
@@ -34,10 +34,21 @@ pub(super) async fn wait_until(host: &ReplicaHost, mut condition: impl FnMut() -
 
 /// Runs on a standby: installs each manifest that the owner announces.
 pub(crate) async fn follow_manifests(events: EventSender, storage: Arc<ReplicaStorage>) {
-    // A file is missing if a newer manifest has replaced it, so each attempt reads the manifest again.
     let adopt_newest = || async {
-        let manifest = storage.manifest_object.read_existing_manifest().await?;
-        storage.adopt_manifest(&events.host, manifest.value).await
+        let manifest = storage
+            .manifest_object
+            .read_existing_manifest()
+            .await?
+            .value;
+        let result = storage.adopt_manifest(&events.host, manifest.clone()).await;
+        if let Err(error) = &result
+            && error.kind == ErrorKind::Unavailable
+            && storage.lacks_only_replaced_files(&manifest).await?
+        {
+            // No object is lost. The announced revision is still pending, so the next iteration adopts the newer manifest.
+            return Ok(());
+        }
+        result
     };
     loop {
         while !storage.has_pending_manifest() {
@@ -369,6 +380,26 @@ fn run_verified_job(job: Job) -> Result<TableEdit, JobError> {
 }
 
 impl ReplicaStorage {
+    /// Returns whether the cache lacks new files of `manifest`, and a newer stored manifest names none of them.
+    async fn lacks_only_replaced_files(&self, manifest: &Manifest) -> Result<bool> {
+        let newest = self.manifest_object.read_existing_manifest().await?.value;
+        let installed = self.get_manifest();
+        if manifest.revision <= installed.revision || newest.revision <= manifest.revision {
+            return Ok(false);
+        }
+        let mut lacks_file = false;
+        for file in manifest.table.list_files() {
+            let names_file = |other: &Manifest| other.table.list_files().any(|named| named == file);
+            if !names_file(&installed) && !self.files.is_cached(file).await {
+                if names_file(&newest) {
+                    return Ok(false);
+                }
+                lacks_file = true;
+            }
+        }
+        Ok(lacks_file)
+    }
+
     /// Makes the owner log a freeze, unless one has followed `timestamp`.
     pub(crate) fn request_freeze(&self, timestamp: Timestamp) {
         let mut signals = self.signals.lock();

@@ -1,13 +1,16 @@
-//! Drains and joins that hand a shard to a node whose PUTs fail or are slow only below `indexes/`.
+//! Drains and joins that hand a shard to a node whose PUTs fail or are slow only below `indexes/`, or whose reads fail.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};
 use tokio::time::{Instant, sleep};
 
-use super::FAULT_DURATION;
-use crate::{Fixture, SECOND, Topology, run_directed};
+use super::{FAULT_DURATION, SEED_COUNT, TOPOLOGY};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 fn is_affected_put(request: &StoreRequest, affects_only_log: bool) -> bool {
     request.method == Method::Put
@@ -258,4 +261,52 @@ fn idle_drain_takes_no_shard_back_if_logs_and_manifests_are_slow() {
 #[should_panic(expected = "shards return to an equally slow node")]
 fn known_issue_idle_drain_takes_shards_back_once_if_only_logs_are_slow() {
     check_idle_drain_on_slow_store(&[ObjectKind::Segment, ObjectKind::Seal]);
+}
+
+/// Drains an owner while its standby's GETs and LISTs fail. Returns in how many seeds no write commits 20 s later.
+fn count_outages_of_drain_to_unreadable_target(max_cluster_version: u32) -> usize {
+    let config = NodeConfig {
+        max_cluster_version,
+        ..create_node_config()
+    };
+    let outage_count = AtomicUsize::new(0);
+    run_directed_with_config(SEED_COUNT, TOPOLOGY, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(10 * SECOND).await;
+        let owner = fixture.owner.process.machine;
+        let standby: usize = fixture.fetch_shard_status().await?.standbys[0].parse()?;
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| ![owner, standby].contains(&node.process.machine))
+            .context("the cluster has no third node")?;
+        cluster.store.add_rule(FAULT_DURATION, move |request| {
+            (request.machine == standby && matches!(request.method, Method::Get | Method::List))
+                .then_some(StoreFault::Fail)
+        });
+        fixture.spawn_drain(owner);
+        sleep(20 * SECOND).await;
+        let is_committed = fixture.commits_write_within(&gateway, 5 * SECOND).await;
+        outage_count.fetch_add(usize::from(!is_committed), Relaxed);
+        sleep(FAULT_DURATION).await;
+        ensure!(
+            fixture.commits_write_within(&gateway, SECOND).await,
+            "writes have not resumed after the fault"
+        );
+        Ok(())
+    });
+    outage_count.into_inner()
+}
+
+#[test]
+fn drain_target_without_reads_is_replaced_after_an_upgrade() {
+    assert_eq!(count_outages_of_drain_to_unreadable_target(3), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a blocked takeover needs cluster version 3")]
+fn known_issue_drain_target_without_reads_stops_writes_during_an_upgrade() {
+    assert_eq!(
+        count_outages_of_drain_to_unreadable_target(2),
+        0,
+        "known issue: a blocked takeover needs cluster version 3 to be reported"
+    );
 }
