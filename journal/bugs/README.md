@@ -149,6 +149,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
+- [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
 - [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
@@ -168,12 +169,13 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A script's dotted key also changed another member with the same object](new-dotted-key-alters-shared-object.md)
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [Dotted keys lost values in copies of the source and across spellings](new-dotted-key-in-copied-source.md)
-- [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [`putAll` and comparisons of maps missed dotted keys (`size` is open)](new-dotted-key-in-put-all.md)
+- [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [Three valid scripts with dotted keys were refused](new-dotted-key-needless-refusals.md)
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
 - [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
+- [A drain fails writes while all PUTs take seconds (open)](new-drain-on-slow-store-fails-writes.md)
 - [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
 - [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
@@ -187,6 +189,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [`replication.type` was refused, and `filter_path` ignored an escaped dot](new-dump-setting-and-escaped-dot.md)
 - [Dynamic mapping refuses some documents that OpenSearch accepts (partly unsupported)](new-dynamic-mapping-refuses-documents.md)
 - [A large dynamic template let one document exhaust a node's memory](new-dynamic-template-exhausts-memory.md)
+- [A node stayed unhealthy for 24 s after overlapping faults on most nodes](new-early-recovery-counts-as-relapse.md)
 - [A wrongly empty listing ended the repair of a shard without a flush](new-empty-listing-ends-repair.md)
 - [A store that briefly hid its objects left shards red until an operator acted](new-empty-listing-needs-operator.md)
 - [A catalog change was applied twice after a thousand other requests](new-evicted-change-token.md)
@@ -276,11 +279,6 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Bulks of a script with an unused branch got 429 on an idle node](new-script-branch-exhausts-read-budget.md)
 - [A script's change of a list below an array was discarded](new-script-changes-copied-list.md)
 - [A script's result still depended on a later item of its bulk (partly open)](new-script-comparison-has-gaps.md)
-- [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
-- [A node stayed unhealthy for 24 s after overlapping faults on most nodes](new-early-recovery-counts-as-relapse.md)
-- [Equally slow downloads stop writes if every node is a standby (open)](new-shared-slow-downloads-stop-writes.md)
-- [A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)](new-shared-slow-index-puts.md)
-- [The upgrade's checklist lacked five changed answers](new-unlisted-incompatible-changes.md)
 - [A script could not add a field within an array, or one computed from its row](new-script-field-from-row.md)
 - [A script could not add a field by its dotted key](new-script-new-dotted-field.md)
 - [A script removed no dotted key from an array](new-script-removal-in-array.md)
@@ -296,7 +294,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Packet loss on all paths made the coordinator unhealthy](new-shared-loss-slows-pings.md)
 - [An index was not quarantined if the enforced memory limit exceeded `--memory-mib`](new-shared-machine-crash-loop.md)
 - [Equally slow disks made a standby unhealthy](new-shared-slow-disks.md)
+- [Equally slow downloads stop writes if every node is a standby (open)](new-shared-slow-downloads-stop-writes.md)
 - [Equally slow downloads made a standby unhealthy (open)](new-shared-slow-downloads.md)
+- [A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)](new-shared-slow-index-puts.md)
 - [A store that delays only WAL PUTs makes the only owner unhealthy (open)](new-shared-slow-wal-puts.md)
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
@@ -319,7 +319,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
 - [Two simulations of splits depended on their schedule](new-split-simulations-depend-on-their-schedule.md)
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
-- [A split failed writes beside an owner that could not upload table files](new-split-waits-for-stalled-uploads.md)
+- [A split failed writes beside an owner that could not upload table files (open during an upgrade)](new-split-waits-for-stalled-uploads.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
 - [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
@@ -345,6 +345,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Two flipped bits cancelled in a payload's checksum](new-two-bits-pass-payload-checksum.md)
 - [Writes that changed no row exhausted a node's memory, also at each restart](new-unchanged-rows-exhaust-memory.md)
 - [A `--memory-mib` that nothing enforces misled the quarantine (partly fixed)](new-unenforced-memory-limit.md)
+- [The upgrade's checklist lacked five changed answers](new-unlisted-incompatible-changes.md)
 - [A node that accepted no peer connection failed searches with green health](new-unreachable-peer-port.md)
 - [An unused branch mapped a field of an object that its bulk added](new-unread-row-maps-unused-branch.md)
 - [An unreadable manifest confirmed a segment that had overwritten its seal](new-unreadable-manifest-confirms-segment.md)

@@ -1,4 +1,4 @@
-# A split failed writes beside an owner that could not upload table files
+# A split failed writes beside an owner that could not upload table files (open during an upgrade)
 
 **Found by** the handover tester. One of 3 owners got 503 for its PUTs of table files only. During a split, all writes to the index waited 11 s, and the first got 503.
 
@@ -8,4 +8,6 @@
 
 **Tests.** `owner_that_cannot_upload_its_final_flush_is_replaced_before_a_write_fails` fails without the fix. `equally_slow_final_flushes_replace_no_owner_and_make_no_node_unhealthy` passes with and without it.
 
-**Cost.** During a final flush, a node writes a disk probe of 4 MiB every 2 s, and has a peer repeat an upload that takes over 0.7 s. Below cluster version 3 there are no probes, so such an owner is not replaced.
+**Cost.** During a final flush, a node writes a disk probe of 4 MiB every 2 s, and has a peer repeat an upload that takes over 0.7 s.
+
+**Open.** Below cluster version 3 there are no probes, so such an owner is not replaced: `known_issue_owner_that_cannot_upload_its_final_flush_stays_during_an_upgrade`.

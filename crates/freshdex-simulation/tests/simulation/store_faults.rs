@@ -2,6 +2,7 @@
 
 mod drain_targets;
 mod final_flushes;
+mod slow_handovers;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;

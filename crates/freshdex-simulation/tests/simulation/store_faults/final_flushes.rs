@@ -1,6 +1,7 @@
 //! Faults of the uploads in a split's final flush, for which all writes to the index wait.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
 use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
@@ -13,12 +14,12 @@ use crate::{SECOND, assert_seeds_pass};
 
 /// Runs `scenario` on 3 nodes that each own a shard with unflushed writes.
 fn run_with_unflushed_writes(
-    seed_count: u64,
+    config: NodeConfig,
     scenario: impl AsyncFn(u64, &Workload) -> Result<()> + Sync,
 ) {
-    assert_seeds_pass(seed_count, |seed| {
+    assert_seeds_pass(3 * SEED_COUNT, |seed| {
         run_simulation(seed, async |random| {
-            let mut config = create_node_config();
+            let mut config = config.clone();
             config.freeze_interval = 3600 * SECOND;
             let cluster = Cluster::start(random, config, 3);
             let workload = (Workload::create(cluster.clone(), 3, 1).await?).with_split_factor(2);
@@ -39,9 +40,8 @@ fn start_split(workload: &Workload, gateway: &NodeHandle) {
     drop(workload.update_settings(gateway, &json!({"number_of_shards": 6})));
 }
 
-#[test]
-fn owner_that_cannot_upload_its_final_flush_is_replaced_before_a_write_fails() {
-    run_with_unflushed_writes(3 * SEED_COUNT, async |seed, workload| {
+fn check_split_beside_failing_uploads(config: NodeConfig) {
+    run_with_unflushed_writes(config, async |seed, workload| {
         let (cluster, faulty_machine) = (&workload.cluster, seed as usize % 3);
         let fault = [StoreFault::Fail, StoreFault::Discard][seed as usize % 2];
         cluster.store.add_rule(FAULT_DURATION, move |request| {
@@ -65,8 +65,22 @@ fn owner_that_cannot_upload_its_final_flush_is_replaced_before_a_write_fails() {
 }
 
 #[test]
+fn owner_that_cannot_upload_its_final_flush_is_replaced_before_a_write_fails() {
+    check_split_beside_failing_uploads(create_node_config());
+}
+
+#[test]
+#[should_panic(expected = "a write with a timeout of 5s ended with")]
+fn known_issue_owner_that_cannot_upload_its_final_flush_stays_during_an_upgrade() {
+    check_split_beside_failing_uploads(NodeConfig {
+        max_cluster_version: 2,
+        ..create_node_config()
+    });
+}
+
+#[test]
 fn equally_slow_final_flushes_replace_no_owner_and_make_no_node_unhealthy() {
-    run_with_unflushed_writes(3 * SEED_COUNT, async |seed, workload| {
+    run_with_unflushed_writes(create_node_config(), async |seed, workload| {
         let cluster = &workload.cluster;
         let initial_shards = cluster.wait_until_green().await?.shards;
         let delay = SECOND * [1, 3, 6][seed as usize % 3];
