@@ -102,6 +102,9 @@ pub struct DeleteSection {
 pub struct ExportMetadata {
     pub format_version: u32,
     pub index: IndexBody,
+    /// In format version 1, `index` before its objects without fields were given `dynamic: false`.
+    #[serde(skip)]
+    pub declared_index: Option<IndexBody>,
     pub deletes: Option<DeleteSection>,
     /// Whether the index accepted dates that are not in the `format` of their field, as all of format version 1 did.
     #[serde(default)]
@@ -123,7 +126,8 @@ impl ExportMetadata {
         let mut metadata: Self = serde_json::from_str(text).with_context(describe_error)?;
         metadata.index = metadata.index.remove_index_phrases()?;
         if format_version == 1 {
-            metadata.index = metadata.index.relax_empty_objects()?;
+            let relaxed_index = metadata.index.relax_empty_objects()?;
+            metadata.declared_index = Some(std::mem::replace(&mut metadata.index, relaxed_index));
         }
         // Only release 0.1.0 returns a mapping without `dynamic`.
         let mappings = JsonValue::parse_text(metadata.index.mappings.get())?;
@@ -134,9 +138,21 @@ impl ExportMetadata {
 
     /// Returns a schema that accepts what the exported index accepted.
     pub fn parse_original_schema(&self) -> Result<Schema> {
+        self.parse_schema_of(&self.index)
+    }
+
+    /// Returns the schemas of `index` and `declared_index`. The target of a restore can have either mapping.
+    pub fn parse_original_schemas(&self) -> Result<Vec<Schema>> {
+        std::iter::once(&self.index)
+            .chain(&self.declared_index)
+            .map(|index| self.parse_schema_of(index))
+            .collect()
+    }
+
+    fn parse_schema_of(&self, index: &IndexBody) -> Result<Schema> {
         let mut schema = match self.has_lenient_dates {
-            true => self.index.extend_date_formats()?.parse_schema()?,
-            false => self.index.parse_schema()?,
+            true => index.extend_date_formats()?.parse_schema()?,
+            false => index.parse_schema()?,
         };
         let root = schema.objects.entry(String::new()).or_default();
         root.dynamic.get_or_insert(Dynamic::False);

@@ -57,9 +57,6 @@ pub struct NewFields {
     row_request: Option<RowRequest>,
     pub(super) dry_run: Option<Box<DryRun>>,
     script_results: ScriptResults,
-    /// For each missing row whose last items are updates without an upsert, the positions of the mapped ones that follow an
-    /// unmapped one. Should the row be created, they must be refused with that, so that a repetition keeps their order.
-    trailing_updates: BTreeMap<String, Vec<usize>>,
 }
 
 fn is_unmapped(result: &EncodingResult) -> bool {
@@ -95,7 +92,6 @@ impl NewFields {
         let keys = (self.script_results.list_affected_runs()).map(|run| run.key.clone());
         let request = self.row_request.as_mut()?;
         request.keys.extend(keys);
-        (request.guarded_positions).extend(self.trailing_updates.values().flatten());
         (request.optional_keys).extend(self.script_results.list_candidate_keys(item_keys));
         (self.row_request).take_if(|request| request.has_keys() && previous != Some(request))
     }
@@ -271,27 +267,15 @@ impl NewFields {
         let decision = (evaluation.as_ref().filter(|_| !is_mapped)).and_then(|evaluation| {
             Decision::from_evaluation(item, evaluation, stable_json.as_deref())
         });
-        let lacks_row = item.action == Action::Update
-            && (evaluation.as_ref()).is_some_and(Evaluation::is_row_missing)
-            && matches!(
-                evaluation.as_ref().map(|evaluation| &evaluation.outcome),
-                Some(Outcome::Refused)
-            )
-            && !has_upsert(item);
+        // Only a delete that was read proves a conflict. A concurrent write can prevent one that the dry run predicts.
+        let deleted_version = (dry_run.as_ref())
+            .filter(|_| evaluation.as_ref().is_some_and(Evaluation::is_row_missing))
+            .and_then(|dry_run| dry_run.stored_rows.deleted_versions.get(item.key).copied());
         let form = match evaluation
             .as_ref()
             .map(|evaluation| &evaluation.outcome)
             .filter(|_| item.action == Action::Update)
         {
-            _ if lacks_row && self.is_guarded(item.key) => {
-                let form = UpdateForm::from_failing_condition(item.condition);
-                encode(
-                    self.extended_schema.as_deref().unwrap_or(schema),
-                    item,
-                    form,
-                )?;
-                form
-            }
             _ if is_mapped => UpdateForm::Mapped,
             None | Some(Outcome::Unknown) => self.extend_schema(
                 schema,
@@ -305,7 +289,7 @@ impl NewFields {
                 self.extended_schema.as_deref().unwrap_or(schema),
                 item,
                 match find_probed_version(item) {
-                    Some(_) if evaluation.as_ref().is_some_and(Evaluation::is_row_missing) => {
+                    Some(version) if deleted_version >= Some(version) => {
                         UpdateForm::ConditionOnly {
                             min_conflicting_version: 0,
                         }
@@ -360,29 +344,7 @@ impl NewFields {
         if let Some(decision) = decision {
             self.decisions.record_decision(self.item_position, decision);
         }
-        if !lacks_row {
-            self.trailing_updates.remove(item.key);
-        } else if !is_mapped
-            && predicts_unmapped_value(
-                self.extended_schema.as_deref().unwrap_or(schema),
-                item,
-                form,
-            )
-        {
-            self.trailing_updates
-                .entry(item.key.to_owned())
-                .or_default();
-        } else if let Some(positions) = self.trailing_updates.get_mut(item.key) {
-            positions.push(self.item_position);
-        }
         Ok(form)
-    }
-
-    /// Returns whether an earlier parse has found the current item among `trailing_updates`, and this one still does.
-    fn is_guarded(&self, key: &str) -> bool {
-        self.trailing_updates.contains_key(key)
-            && (self.row_request.as_ref())
-                .is_some_and(|request| request.guarded_positions.contains(&self.item_position))
     }
 
     /// Returns the JSON that the script of `item` writes once exactly the fields of that JSON are added, if there is one.
@@ -561,24 +523,11 @@ fn collect_scalars<'a>(
 /// Returns the lowest `_version` that `item` conflicts with, if it is an upsert with an external version whose owner may
 /// run an earlier release. That reports the version 0 for a remembered delete, also in a conflict.
 fn find_probed_version(item: ItemRequest<'_>) -> Option<u64> {
-    find_min_conflicting_version(item.condition)
-        .filter(|_| item.semantics < SemanticsVersion::V3 && has_upsert(item))
-}
-
-fn has_upsert(item: ItemRequest<'_>) -> bool {
-    JsonValue::parse_source(item.source)
-        .is_ok_and(|body| UpdateParts::from_body(&body, item).upsert.is_some())
-}
-
-/// Returns whether `item`, which is sent in `form`, is likely to be refused for a new field if its row exists.
-fn predicts_unmapped_value(schema: &Schema, item: ItemRequest<'_>, form: UpdateForm) -> bool {
-    matches!(form, UpdateForm::ConditionOnly { .. })
-        || JsonValue::parse_source(item.source).is_ok_and(|body| {
-            (body
-                .find_member("script")
-                .and_then(|script| InlineScript::parse_value(script).ok()))
-            .is_some_and(|script| script.predicts_new_field(schema, item.semantics))
-        })
+    find_min_conflicting_version(item.condition).filter(|_| {
+        item.semantics < SemanticsVersion::V3
+            && JsonValue::parse_source(item.source)
+                .is_ok_and(|body| UpdateParts::from_body(&body, item).upsert.is_some())
+    })
 }
 
 fn has_script(item: ItemRequest<'_>) -> bool {

@@ -34,8 +34,6 @@ pub struct RowRequest {
     /// During an upgrade, the condition of each upsert with an external version, by its key and the lowest `_version`
     /// that it conflicts with.
     pub upsert_conditions: BTreeMap<(String, u64), Condition>,
-    /// The positions of the mapped updates that must change nothing if their missing row is created after the read.
-    pub(super) guarded_positions: BTreeSet<usize>,
 }
 
 impl RowRequest {

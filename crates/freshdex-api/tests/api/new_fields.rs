@@ -212,16 +212,37 @@ async fn update_created_row(bodies: &[&str]) -> Vec<Value> {
         .collect()
 }
 
+const SCRIPT_WITH_UNUSED_BRANCH: &str =
+    r#"{"script":"if (ctx._source.views == 1000) { ctx._source.popular = true }"}"#;
+
 #[tokio::test]
-async fn later_update_of_a_created_row_is_refused_with_the_unmapped_one() {
-    let (unmapped, mapped) = (r#"{"doc":{"added":1}}"#, r#"{"doc":{}}"#);
+async fn mapped_update_of_a_created_row_is_applied_after_a_script_that_adds_no_field() {
+    let (script, mapped) = (SCRIPT_WITH_UNUSED_BRANCH, r#"{"doc":{}}"#);
+    assert_eq!(update_created_row(&[script, mapped]).await, [200, 200]);
     assert_eq!(
-        update_created_row(&[mapped, unmapped, mapped]).await,
-        [200, 429, 429]
+        update_created_row(&[script, mapped, script]).await,
+        [200, 200, 200]
     );
-    // The upsert is applied, so a refusal of its predecessor could not be a 429.
-    let statuses = update_created_row(&[unmapped, mapped, r#"{"doc":{},"upsert":{}}"#]).await;
-    assert_eq!(statuses[1..], [200, 200]);
+}
+
+#[tokio::test]
+async fn missing_row_does_not_repeat_the_read_of_a_bulk() {
+    let server = start_server().await;
+    server.lock_state().statuses = [("missing", OperationStatus::DocumentMissing)].into();
+    let action = r#"{"update":{"_id":"missing"}}"#;
+    let bulk = format!("{action}\n{SCRIPT_WITH_UNUSED_BRANCH}\n{action}\n{{\"doc\":{{}}}}\n");
+    server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    assert_eq!(server.lock_state().get_keys.concat(), ["missing"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "an unconditional update has a conflict")]
+async fn known_issue_unmapped_update_of_a_created_row_gets_no_409_before_a_mapped_update() {
+    let statuses = update_created_row(&[r#"{"doc":{"added":1}}"#, r#"{"doc":{}}"#]).await;
+    assert_ne!(statuses[0], 409, "an unconditional update has a conflict");
 }
 
 #[tokio::test]
@@ -230,4 +251,58 @@ async fn known_issue_unmapped_update_of_a_changed_row_gets_no_409_before_an_appl
     let statuses =
         update_created_row(&[r#"{"doc":{"added":1}}"#, r#"{"doc":{},"upsert":{}}"#]).await;
     assert_ne!(statuses[0], 409, "an unconditional update has a conflict");
+}
+
+/// Sends `bulk` during an upgrade, with a conflict for each operation. Returns the status of its second item, and whether the
+/// field `added` is mapped.
+async fn send_conflicting_bulk(bulk: &'static str, omits_document_versions: bool) -> (Value, bool) {
+    let server = start_server().await;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    server.lock_state().omits_document_versions = omits_document_versions;
+    server
+        .lock_state()
+        .statuses
+        .insert("existing", OperationStatus::VersionConflict);
+    let response = server.send_request("POST /dynamic/_bulk", bulk).await;
+    let status = response.expect_json(200)["items"][1]["update"]["status"].clone();
+    let response = server.send_request("GET /dynamic/_mapping", "").await;
+    (
+        status,
+        response.expect_json(200).to_string().contains("added"),
+    )
+}
+
+const BULK_WITH_UPSERT_BELOW_DELETE: &str = r#"{"update":{"_id":"existing","version":100,"version_type":"external"}}
+{"script":"ctx.op = ctx._source.stock == 1 ? 'noop' : 'delete'"}
+{"update":{"_id":"existing","version":50,"version_type":"external"}}
+{"doc":{"added":1},"doc_as_upsert":true}
+"#;
+
+#[tokio::test]
+async fn upsert_after_a_prevented_delete_can_be_repeated_during_an_upgrade() {
+    // The mock reports `_version` 2.
+    let result = send_conflicting_bulk(BULK_WITH_UPSERT_BELOW_DELETE, false).await;
+    assert_eq!(result, (json!(429), false));
+}
+
+#[tokio::test]
+#[should_panic(expected = "a version conflict has another status")]
+async fn known_issue_upsert_below_a_delete_of_its_bulk_gets_409_during_an_upgrade() {
+    let (status, _) = send_conflicting_bulk(BULK_WITH_UPSERT_BELOW_DELETE, true).await;
+    assert_eq!(status, 409, "a version conflict has another status");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the refused update has mapped its field")]
+async fn known_issue_refused_update_of_a_recreated_row_maps_no_field_during_an_upgrade() {
+    let bulk = r#"{"index":{"_id":"missing"}}
+{}
+{"update":{"_id":"missing","version":2,"version_type":"external_gte"}}
+{"script":"ctx._source.added = 1"}
+"#;
+    let (_, is_mapped) = send_conflicting_bulk(bulk, false).await;
+    assert!(!is_mapped, "the control has mapped a field");
+    let (status, is_mapped) = send_conflicting_bulk(bulk, true).await;
+    assert_eq!(status, 409);
+    assert!(!is_mapped, "the refused update has mapped its field");
 }

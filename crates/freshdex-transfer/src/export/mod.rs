@@ -128,6 +128,7 @@ async fn write_export(
     let metadata = ExportMetadata {
         format_version: FORMAT_VERSION,
         index,
+        declared_index: None,
         deletes: None,
         has_lenient_dates: has_lenient_dates.unwrap_or(true),
     };

@@ -59,8 +59,8 @@ pub struct BulkOptions {
     pub partition_count: usize,
     /// Whether `_version` is sent as an external version.
     pub restores_versions: bool,
-    /// The schema of the exported index, if the file is an export.
-    pub original_schema: Option<Arc<Schema>>,
+    /// The schemas of the exported index. Empty unless the file is an export.
+    pub original_schemas: Arc<[Schema]>,
 }
 
 pub fn encode_chunk(
@@ -137,13 +137,9 @@ fn write_item(
     }
     row.write_document(body);
     body.push(b'\n');
-    let Some(original_schema) = options
-        .original_schema
-        .as_ref()
-        .filter(|_| row.key.is_some())
-    else {
+    if options.original_schemas.is_empty() || row.key.is_none() {
         return;
-    };
+    }
     for (name, is_needed) in [
         (
             OVERSIZED_PARAMETER,
@@ -151,7 +147,8 @@ fn write_item(
         ),
         (
             UNCHECKED_PARAMETER,
-            is_outdated_row(&row.members, original_schema, schema),
+            (options.original_schemas.iter())
+                .any(|original_schema| is_outdated_row(&row.members, original_schema, schema)),
         ),
     ] {
         if is_needed {

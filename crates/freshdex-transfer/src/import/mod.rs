@@ -109,7 +109,7 @@ struct Source {
     id_field: Option<Arc<str>>,
     /// Whether the file is an export whose versions and deletes are imported too.
     restores_versions: bool,
-    original_schema: Option<Arc<Schema>>,
+    original_schemas: Arc<[Schema]>,
 }
 
 impl Source {
@@ -122,12 +122,15 @@ impl Source {
         let id_field = choose_id_field(&file, requested_id_field)?.map(Arc::from);
         let has_original_keys =
             file.get_export().is_some() && id_field.as_deref() == Some(KEY_COLUMN);
-        let original_schema = file.get_export().map(ExportMetadata::parse_original_schema);
+        let original_schemas = file
+            .get_export()
+            .map(ExportMetadata::parse_original_schemas);
         Ok(Self {
-            original_schema: original_schema
+            original_schemas: original_schemas
                 .transpose()
                 .with_context(|| file.path.display().to_string())?
-                .map(Arc::new),
+                .unwrap_or_default()
+                .into(),
             file,
             id_field,
             restores_versions: has_original_keys && !ignores_versions,
@@ -388,12 +391,12 @@ async fn fill_queues(
                               file,
                               id_field,
                               restores_versions,
-                              original_schema,
+                              original_schemas,
                           }| {
         let options = BulkOptions {
             partition_count,
             restores_versions,
-            original_schema,
+            original_schemas,
         };
         let schema = schema.clone();
         let encoding_bytes = encoding_bytes.clone();
