@@ -150,6 +150,8 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
 - [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
+- [A bulk read its rows again until a 503 while other clients deleted them](new-bulk-repeats-read.md)
+- [A mapped update of a concurrently created row got 409](new-guarded-update-conflicts.md)
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
 - [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
@@ -255,7 +257,8 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [The test of a re-founded prefix could start on a prefix that was not empty](new-re-founding-test-races-put.md)
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
 - [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
-- [During an upgrade, an upsert that got 409 for a remembered delete mapped its field](new-refused-upsert-maps-field-during-upgrade.md)
+- [During an upgrade, an upsert that got 409 for a remembered delete mapped its field (partly open)](new-refused-upsert-maps-field-during-upgrade.md)
+- [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
@@ -361,6 +364,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
+- [A backup of 0.1.0 did not import into an existing index with its own mapping (partly open)](new-old-backup-existing-index.md)
 - [During an upgrade, new fields starved the writes of a node with slow GETs](new-upgrade-write-starved-by-fields.md)
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
