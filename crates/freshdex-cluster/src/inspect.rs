@@ -154,7 +154,7 @@ impl IndexInspector {
                     let objects = self.store.list_objects(&directory).await;
                     let segments =
                         list_unreplayed_segments(&self.store, &directory, &objects, ends).await?;
-                    report_unreplayed_segments(&segments.restored_paths)?;
+                    report_unreplayed_segments(&segments.restored_paths, ends)?;
                     let describe_segment = |path| {
                         format!("segment {path} has overwritten a new seal, and is not replayed")
                     };

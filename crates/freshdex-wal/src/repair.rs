@@ -34,6 +34,48 @@ pub fn is_beyond_seal(position: LogPosition, ends: &EpochEnds) -> bool {
     (ends.get(&position.epoch)).is_some_and(|end| position.sequence >= *end)
 }
 
+/// Returns the ends that `recorded_ends` lacks, of the sealed epochs from `start` up to but excluding `end_epoch`.
+///
+/// Omits an epoch whose listing has a gap before its first seal, so each end is the one that a replay would find.
+pub async fn list_unrecorded_ends(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+    end_epoch: Epoch,
+    recorded_ends: &EpochEnds,
+) -> EpochEnds {
+    let mut epochs = Vec::from_iter(start.epoch..end_epoch);
+    epochs.retain(|epoch| !recorded_ends.contains_key(epoch));
+    if epochs.is_empty() {
+        return EpochEnds::new();
+    }
+    let sizes = parse_segments(&list_log_objects(store, directory, start).await, start);
+    let find_end = |epoch| {
+        let mut position = start.max(LogPosition::start_of_epoch(epoch));
+        while !is_seal_size(*sizes.get(&position)?) {
+            position.sequence += 1;
+        }
+        Some((epoch, position.sequence))
+    };
+    epochs.into_iter().filter_map(find_end).collect()
+}
+
+/// Returns the first seal after the last remaining segment of each epoch, in the log of a shard that has been split.
+///
+/// No listed segment is beyond these ends, because any of them may have been replayed.
+pub async fn list_terminal_ends(store: &Store, directory: &str) -> EpochEnds {
+    let objects = store.list_objects(directory).await;
+    let mut ends = EpochEnds::new();
+    for (position, size_bytes) in parse_segments(&objects, LogPosition::START) {
+        if is_seal_size(size_bytes) {
+            ends.entry(position.epoch).or_insert(position.sequence);
+        } else {
+            ends.remove(&position.epoch);
+        }
+    }
+    ends
+}
+
 pub fn is_repair_marker(path: &str) -> bool {
     path.ends_with(MARKER_SUFFIX)
 }
@@ -188,13 +230,24 @@ async fn is_concurrent_with_seal(
 }
 
 /// Fails unless `paths`, which are [`UnreplayedSegments::restored_paths`], is empty.
-pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
+pub fn report_unreplayed_segments(
+    paths: &BTreeSet<String>,
+    recorded_ends: &EpochEnds,
+) -> Result<()> {
     let Some((first_path, last_path)) = paths.first().zip(paths.last()) else {
         return Ok(());
     };
+    // An owner of release dd3df4c removes the recorded ends, and may have replayed these segments.
+    let mut positions = paths
+        .iter()
+        .filter_map(|path| LogPosition::parse_path(path));
+    let advice = match positions.all(|position| recorded_ends.contains_key(&position.epoch)) {
+        true => "lacks its writes; send them again",
+        false => "may lack its writes; check the rows, send the missing writes again",
+    };
     Err(Error::internal(format!(
-        "each segment from {first_path} to {last_path} was put back after the log had been sealed, so the shard lacks \
-         its writes; send them again, flush the index, and then delete these segments"
+        "each segment from {first_path} to {last_path} was put back after the log had been sealed, so the shard \
+         {advice}, flush the index, and then delete these segments"
     )))
 }
 

@@ -7,7 +7,8 @@ use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
 use freshdex_wal::{
-    Epoch, LogPosition, Versioned, is_beyond_seal, list_log_objects, read_listed_log,
+    Epoch, LogPosition, Versioned, is_beyond_seal, list_log_objects, list_unrecorded_ends,
+    read_listed_log,
 };
 use futures::FutureExt;
 
@@ -251,8 +252,12 @@ pub(super) async fn take_over_shard(
         Ok(Some((log, content, storage))) => {
             let timestamps = log.prepares.iter().map(|prepare| prepare.prepare_timestamp);
             let logged_through = timestamps.fold(position.received_through, Ord::max);
+            // A takeover without an open table also replays the epochs before this replica's replay point.
+            let (start, end_epoch) = (manifest.value.replay_point, position.replay_point.epoch);
+            let skipped_ends =
+                list_unrecorded_ends(store, &directory, start, end_epoch, epoch_ends).await;
             let stored = object
-                .store_epoch_ends(&manifest, &content, logged_through)
+                .store_epoch_ends(&manifest, &content, skipped_ends, logged_through)
                 .await?;
             Ok(stored.map(|manifest| Takeover {
                 manifest,

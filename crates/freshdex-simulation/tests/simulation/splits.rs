@@ -13,6 +13,7 @@ use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::scenario::check_garbage_collection;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_simulation::workload::Workload;
+use freshdex_wal::LogPosition;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -391,10 +392,12 @@ fn ancestors_keep_their_seals_and_the_files_of_a_missing_manifest() {
         workload.restart_and_check().await?;
         sleep(5 * SECOND).await;
         // The first child recreates the seal that ends an epoch, so only a further one shows a deletion.
+        // Seal markers have the same `ObjectKind`, but no log position.
+        let seal_paths = (seals.iter()).filter(|path| LogPosition::parse_path(path).is_some());
         let epoch_directories =
-            BTreeSet::from_iter(seals.iter().map(|path| Path::new(path).parent()));
+            BTreeSet::from_iter(seal_paths.clone().map(|path| Path::new(path).parent()));
         ensure!(
-            seals.len() > epoch_directories.len(),
+            seal_paths.count() > epoch_directories.len(),
             "incomplete schedule: no epoch has several seals"
         );
         let remaining_seals = list_parent_objects(workload, ObjectKind::Seal);

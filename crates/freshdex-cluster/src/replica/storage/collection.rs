@@ -253,10 +253,10 @@ async fn collect_garbage(
     restore_seals(store, &wal_directory, &log_objects, epoch_ends).await;
     let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
     // A file that cannot be repaired must not keep the others from it.
-    let mut result = report_unreplayed_segments(&unreplayed.restored_paths);
+    let mut result = report_unreplayed_segments(&unreplayed.restored_paths, epoch_ends);
     for (directory, ends, objects, segments) in ancestor_logs {
         restore_seals(store, &directory, &objects, ends).await;
-        result = result.and(report_unreplayed_segments(&segments.restored_paths));
+        result = result.and(report_unreplayed_segments(&segments.restored_paths, ends));
     }
     for file in stored
         .table

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use freshdex_core::Timestamp;
 use freshdex_core::service::Index;
-use freshdex_wal::{Epoch, EpochEnds};
+use freshdex_core::{ShardId, Timestamp};
+use freshdex_wal::{Epoch, EpochEnds, Store, list_terminal_ends};
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
@@ -19,9 +19,19 @@ pub(crate) struct Ancestor {
     last_file_epoch: Epoch,
     /// Of its terminal manifest.
     flushed_timestamp: Timestamp,
-    /// Only the ancestor's first descendant has them, and checks its log for segments that have replaced a seal.
+    /// The ancestor's first descendant has them, and checks its log for segments that have replaced a seal.
     #[serde(default, skip_serializing_if = "EpochEnds::is_empty")]
     pub epoch_ends: EpochEnds,
+}
+
+/// Returns whether some split factor makes `shard_id` the first descendant of `ancestor_id`.
+///
+/// The actual factor is not stored, so a further descendant can match unless `shard_count` is a prime power.
+fn can_be_first_descendant(ancestor_id: ShardId, shard_id: ShardId, shard_count: u32) -> bool {
+    match shard_id.checked_div(ancestor_id) {
+        Some(factor) => shard_id == ancestor_id * factor && shard_count.is_multiple_of(factor),
+        None => shard_id == 0,
+    }
 }
 
 impl Manifest {
@@ -50,6 +60,27 @@ impl Manifest {
             .filter(|ancestor| !ancestor.epoch_ends.is_empty())
             .map(|ancestor| (ancestor.key.to_wal_directory(), &ancestor.epoch_ends))
             .collect()
+    }
+
+    /// Lists the epoch ends that release dd3df4c has omitted from the ancestors whose log the shard `shard_id` checks.
+    pub(super) async fn restore_ancestor_ends(
+        &mut self,
+        store: &Store,
+        shard_id: ShardId,
+        shard_count: u32,
+    ) {
+        let mut previous_file_epoch = 0;
+        for ancestor in &mut self.ancestors {
+            let has_sealed_epoch = ancestor.last_file_epoch > previous_file_epoch + 1;
+            previous_file_epoch = ancestor.last_file_epoch;
+            if has_sealed_epoch
+                && ancestor.epoch_ends.is_empty()
+                && can_be_first_descendant(ancestor.key.shard_id, shard_id, shard_count)
+            {
+                ancestor.epoch_ends =
+                    list_terminal_ends(store, &ancestor.key.to_wal_directory()).await;
+            }
+        }
     }
 
     pub(super) fn get_file_epoch(&self) -> Epoch {
@@ -94,5 +125,27 @@ impl FileLocations {
 
     pub(crate) fn list_ancestors(&self) -> impl Iterator<Item = ShardKey> {
         self.ancestors.iter().map(|ancestor| ancestor.key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_descendant_matches_for_every_split_factor() {
+        for ancestor_count in 1..=16_u32 {
+            for factor in 2..=16 {
+                let shard_count = ancestor_count * factor;
+                for shard_id in 0..shard_count {
+                    let expected = shard_id.is_multiple_of(factor);
+                    if expected || shard_count.is_power_of_two() {
+                        let actual =
+                            can_be_first_descendant(shard_id / factor, shard_id, shard_count);
+                        assert_eq!(actual, expected, "shard {shard_id} of {shard_count}");
+                    }
+                }
+            }
+        }
     }
 }

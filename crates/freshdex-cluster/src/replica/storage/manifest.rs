@@ -101,6 +101,7 @@ pub(crate) struct ManifestObject {
     store: Store,
     key: ShardKey,
     index_token: u64,
+    shard_count: u32,
     /// The manifest is known to have been written.
     pub must_exist: bool,
 }
@@ -111,6 +112,7 @@ impl ManifestObject {
             store: store.clone(),
             key,
             index_token: index.creation_token,
+            shard_count: index.shards.len() as u32,
             must_exist: index.shards[key.shard_id as usize].has_manifest,
         }
     }
@@ -222,21 +224,27 @@ impl ManifestObject {
         }
     }
 
-    /// Stores where the epochs of `sealed_log` end. Returns `None` if another process has replaced `claimed`.
+    /// Stores where the epochs of `sealed_log` end, and the `skipped_ends` of earlier ones. Returns `None` if another
+    /// process has replaced `claimed`.
     ///
     /// No committed batch of those epochs has a prepare timestamp above `logged_through`.
     pub(crate) async fn store_epoch_ends(
         &self,
         claimed: &Versioned<Manifest>,
         sealed_log: &LogContent,
+        skipped_ends: EpochEnds,
         logged_through: Timestamp,
     ) -> Result<Option<Versioned<Manifest>>> {
         let mut value = claimed.value.clone();
+        value.epoch_ends.extend(skipped_ends);
         let ends = sealed_log.epochs.iter().map(|epoch| epoch.end);
         (value.epoch_ends).extend(ends.map(|end| (end.epoch, end.sequence)));
         if value.epoch_ends == claimed.value.epoch_ends {
             return Ok(self.has_claim(&value).await?.then(|| claimed.clone()));
         }
+        value
+            .restore_ancestor_ends(&self.store, self.key.shard_id, self.shard_count)
+            .await;
         let retained_timestamps = value.table.get_flushed_timestamp()..logged_through;
         (value.sealed_timestamps).retain(|_, timestamp| retained_timestamps.contains(timestamp));
         (value.sealed_timestamps).insert(value.epoch - 1, logged_through);

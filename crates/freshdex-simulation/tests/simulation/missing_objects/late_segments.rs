@@ -9,6 +9,7 @@ use super::{Objects, run_with_shards};
 use crate::{Fixture, SECOND};
 
 const RESTORED_REASON: &str = "was put back after";
+const FAILOVER_WRITE_COUNT: usize = 3;
 
 impl Fixture {
     async fn split_index(&self, shard_count: u32) -> Result<()> {
@@ -27,6 +28,23 @@ impl Fixture {
         Ok(())
     }
 
+    /// Stores `manifest` at `path`, in the format version of `object`.
+    fn rewrite_manifest(
+        &self,
+        path: String,
+        object: &[u8],
+        manifest: &Map<String, Value>,
+    ) -> Result<()> {
+        let mut content = vec![0; HEADER_BYTES];
+        serde_json::to_writer(&mut content, manifest)?;
+        let format = Format {
+            magic: *b"FDXM",
+            version: Format::read_version(object),
+        };
+        self.put_objects([(path, format.finish_object(content))].into());
+        Ok(())
+    }
+
     /// Rewrites the manifest as a claim by release dd3df4c does, and returns the epoch of its replay point.
     fn remove_epoch_ends(&self) -> Result<u64> {
         let (path, object) =
@@ -34,16 +52,30 @@ impl Fixture {
         let mut manifest: Map<String, Value> = serde_json::from_slice(&object[HEADER_BYTES..])?;
         manifest.remove("epoch_ends").context("no epoch_ends")?;
         manifest.remove("sealed_timestamps");
-        let mut content = vec![0; HEADER_BYTES];
-        serde_json::to_writer(&mut content, &manifest)?;
-        let format = Format {
-            magic: *b"FDXM",
-            version: Format::read_version(&object),
-        };
-        self.put_objects([(path, format.finish_object(content))].into());
+        self.rewrite_manifest(path, &object, &manifest)?;
         manifest["replay_point"]["epoch"]
             .as_u64()
             .context("no replay_point")
+    }
+
+    /// Lets the standby, whose replay point is in the current epoch, take over from an owner of release dd3df4c.
+    async fn fail_over_without_epoch_ends(&self) -> Result<()> {
+        let cluster = &self.workload.cluster;
+        let status = cluster.wait_until_green().await?;
+        let machine = (status.shards[0].owner.as_ref())
+            .context("no owner")?
+            .parse()?;
+        let gateway = cluster.choose_gateway().await;
+        for _ in 0..FAILOVER_WRITE_COUNT {
+            ensure!(self.workload.send_write(&gateway).await, "a write failed");
+            sleep(SECOND).await;
+        }
+        cluster.kill_node(machine);
+        let replay_epoch = self.remove_epoch_ends()?;
+        ensure!(replay_epoch == 1, "incomplete schedule: epoch 1 is flushed");
+        sleep(10 * SECOND).await;
+        cluster.start_node(machine);
+        Ok(())
     }
 
     /// The workload's history is checked against the original shard count, so the store is reset after `scenario`.
@@ -231,6 +263,112 @@ fn segment_that_is_put_back_after_an_upgrade_is_kept_and_reported() {
         sleep(5 * SECOND).await;
         cluster.wait_until_green().await?;
         fixture.check_objects_are_stored(&seals)
+    });
+}
+
+#[test]
+fn segment_that_returns_after_a_rolling_upgrade_is_not_replayed() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        fixture.fail_over_without_epoch_ends().await?;
+        fixture.stop_nodes().await;
+        fixture.put_objects(late_segments.clone());
+        fixture.start_nodes();
+        sleep(40 * SECOND).await;
+        fixture
+            .check_red_reason("the shard lacks its writes")
+            .await?;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
+}
+
+#[test]
+fn segment_that_an_earlier_release_has_replayed_is_not_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture.stop_nodes().await;
+        let scenario = async {
+            fixture.remove_epoch_ends()?;
+            fixture.put_objects(late_segments);
+            fixture.start_nodes();
+            fixture.fail_over_without_epoch_ends().await?;
+            // The reset of the store removes these writes.
+            (fixture.workload.history.lock()).remove_last_responses(FAILOVER_WRITE_COUNT);
+            sleep(40 * SECOND).await;
+            fixture.workload.cluster.wait_until_green().await.map(drop)
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// The flush moves the replay point past the replayed segment, and its owner stops before it has deleted that.
+#[test]
+#[should_panic(expected = "known issue: a replayed and flushed segment is reported")]
+fn known_issue_segment_that_an_earlier_release_has_replayed_and_flushed_is_reported() {
+    run_with_shards(1, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture.stop_nodes().await;
+        fixture.remove_epoch_ends()?;
+        fixture.put_objects(late_segments.clone());
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        let gateway = cluster.choose_gateway().await;
+        ensure!(
+            fixture.workload.send_write(&gateway).await,
+            "a write failed"
+        );
+        fixture.flush_index().await?;
+        fixture.stop_nodes().await;
+        fixture.remove_epoch_ends()?;
+        fixture.put_objects(late_segments);
+        fixture.start_nodes();
+        sleep(40 * SECOND).await;
+        let report = fixture.check_red_reason("may lack its writes").await;
+        ensure!(
+            report.is_err(),
+            "known issue: a replayed and flushed segment is reported"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn segment_that_returns_to_a_split_parent_after_an_upgrade_is_kept_and_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        let scenario = async {
+            fixture.split_index(2).await?;
+            sleep(10 * SECOND).await;
+            fixture.stop_nodes().await;
+            let mut manifests = fixture.workload.cluster.store.list_objects();
+            manifests.retain(|path, _| path.ends_with("/manifest"));
+            for (path, object) in manifests {
+                let mut manifest: Map<String, Value> =
+                    serde_json::from_slice(&object[HEADER_BYTES..])?;
+                for ancestor in manifest["ancestors"]
+                    .as_array_mut()
+                    .context("no ancestors")?
+                {
+                    ancestor["epoch_ends"] = json!({});
+                }
+                fixture.rewrite_manifest(path, &object, &manifest)?;
+            }
+            fixture.start_nodes();
+            sleep(20 * SECOND).await;
+            fixture.workload.cluster.wait_until_green().await?;
+            fixture.put_objects(late_segments.clone());
+            sleep(150 * SECOND).await;
+            fixture.check_objects_are_stored(&late_segments)?;
+            fixture.check_red_reason(RESTORED_REASON).await?;
+            fixture.remove_objects(&late_segments);
+            sleep(5 * SECOND).await;
+            fixture.workload.cluster.wait_until_green().await.map(drop)
+        };
+        fixture.run_and_reset_store(scenario).await
     });
 }
 
