@@ -361,6 +361,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
 - [During an upgrade, a drain to a node that cannot read the store stops writes (open)](new-upgrade-drain-to-unreadable-target.md)
 - [A segment that returned after an upgrade was deleted without a report (open in part)](new-upgrade-drops-epoch-ends.md)
+- [After a rolling upgrade, a returned segment undid an acknowledged write](seals-returned-segment-undoes-create.md)
+- [A shard was red for a segment that `dd3df4c` had replayed (open in part)](seals-replayed-segment-reported.md)
+- [After an upgrade, a segment that returned to a split parent's log was deleted](seals-split-parent-segment-deleted.md)
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
