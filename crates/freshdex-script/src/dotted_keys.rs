@@ -5,6 +5,7 @@
 //! form at the end, at the one path that it names. The run fails if that would drop a later change of the nested form,
 //! or remove a value that the script has read there since.
 
+mod cancelled_keys;
 mod whole_maps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,6 +65,10 @@ pub(crate) struct DottedKeys<'a> {
     stale_reads: BTreeMap<EntryId<'a>, (Value<'a>, Value<'a>)>,
     /// The dotted keys that this run reads in the assigned objects.
     pub redirected_keys: BTreeSet<EntryId<'a>>,
+    /// The dotted keys that `putAll` has replaced by a copied nested value, also in the copies of their maps.
+    cancelled_keys: BTreeMap<EntryId<'a>, ()>,
+    /// The dotted keys that `putAll` does not replace in this run.
+    pub retained_keys: BTreeSet<&'a str>,
 }
 
 pub(crate) fn create_entry_id<'a>(map: Value<'a>, key: &'a str) -> EntryId<'a> {

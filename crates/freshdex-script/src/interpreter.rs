@@ -1,6 +1,6 @@
 //! Runs code against one row at a time. It reads only the members that the script uses, and changes nothing itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bumpalo::Bump;
 use freshdex_core::document::has_conflicting_spellings;
@@ -107,18 +107,49 @@ impl<'a> Interpreter<'a> {
         self.compute_effect(row, read_member, |_| Ok(()))
     }
 
-    /// Runs the script after `prepare_run`. If a dotted key has read a value of a replaced object, the script runs again
-    /// with that of the assigned object, and fails unless the effects are equal. The work of both runs is added.
+    /// Runs the script after `prepare_run`. If `putAll` has lost the value of a dotted key, the script runs again and
+    /// retains that key. The work of both runs is added.
     fn compute_effect(
         &mut self,
         row: RowMetadata<'a>,
         read_member: MemberReader<'_, 'a>,
         prepare_run: impl Fn(&mut Run<'_, 'a>) -> ScriptResult<()>,
     ) -> ScriptResult<Effect<'a>> {
+        let mut lost_keys = BTreeSet::new();
+        let effect = self.confirm_effect(row, read_member, &mut lost_keys, &prepare_run);
+        if lost_keys.is_empty() || self.needs_whole_source() {
+            return effect;
+        }
+        let (work_bytes, has_dotted_key) = (self.get_work_bytes(), self.has_found_dotted_key());
+        let effect = self.confirm_effect(row, read_member, &mut BTreeSet::new(), |run| {
+            run.dotted_keys.retained_keys = lost_keys.clone();
+            prepare_run(run)
+        });
+        self.heap.work_bytes.update(|total| total + work_bytes);
+        self.heap.has_stored_dotted_key |= has_dotted_key;
+        effect
+    }
+
+    /// Runs the script after `prepare_run`, and fails if it finds `lost_keys`.
+    /// If a dotted key has read a value of a replaced object, the script runs again
+    /// with that of the assigned object, and fails unless the effects are equal. The work of both runs is added.
+    fn confirm_effect(
+        &mut self,
+        row: RowMetadata<'a>,
+        read_member: MemberReader<'_, 'a>,
+        lost_keys: &mut BTreeSet<&'a str>,
+        prepare_run: impl Fn(&mut Run<'_, 'a>) -> ScriptResult<()>,
+    ) -> ScriptResult<Effect<'a>> {
         let code = self.call.code;
         let mut run = self.start_run(row, read_member)?;
         prepare_run(&mut run)?;
-        run.execute_code(code)?;
+        let result = run.execute_code(code);
+        // A lost key can be the cause of an error.
+        *lost_keys = run.take_lost_keys()?;
+        result?;
+        if let Some(key) = lost_keys.first() {
+            return Err(create_conflict_error(key));
+        }
         let stale_keys = run.take_stale_keys()?;
         let effect = run.create_effect();
         let Some(&(_, key)) = stale_keys.first().filter(|_| !self.needs_whole_source()) else {

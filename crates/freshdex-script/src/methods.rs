@@ -318,6 +318,7 @@ impl<'a> Run<'_, 'a> {
                 };
                 self.cancel_removals(Value::Map(other), map)?;
                 self.cancel_assignments(Value::Map(other), map)?;
+                self.copy_cancelled_keys(Value::Map(other), map)?;
                 self.copy_removals(Value::Map(other), map)?;
                 for (key, value) in self.heap.maps[other].content.clone() {
                     self.heap.count_work(ELEMENT_WORK_BYTES)?;
@@ -336,9 +337,11 @@ impl<'a> Run<'_, 'a> {
                 }
             }
             (Method::Clear, Value::Map(index)) => {
+                self.clear_cancelled_keys(map)?;
                 *self.modify_map(index, true)? = Entries::default()
             }
             (Method::Clear, Value::Source) => {
+                self.clear_cancelled_keys(map)?;
                 self.heap
                     .count_work(self.members.len() * ELEMENT_WORK_BYTES)?;
                 self.is_source_cleared = true;

@@ -474,3 +474,55 @@ fn copy_keeps_both_stored_spellings() {
     ];
     check_cases(&source, &cases);
 }
+
+#[test]
+fn put_all_keeps_a_dotted_key_whose_nested_form_is_removed() {
+    let cases = [
+        ("$.a.putAll(m); m.remove('i')", Value::Null),
+        ("m.remove('i'); $.a = m", json!({"a": {"i.x": 8}})),
+        (
+            "m.i.remove('x'); $.a = m",
+            json!({"a": {"i.x": 8, "i": {}}}),
+        ),
+        ("m.i.clear(); $.a = m", json!({"a": {"i.x": 8, "i": {}}})),
+        (
+            "m.i = ['y': 1]; $.a = m",
+            json!({"a": {"i.x": 8, "i": {"y": 1}}}),
+        ),
+        (
+            "def n = [:]; n.putAll(m); m.clear(); n.remove('i'); $.a = n",
+            json!({"a": {"i.x": 8}}),
+        ),
+        (
+            "m.remove('i'); $.r = m['i.x'] + 1; m.clear()",
+            json!({"a": {"i": {"x": 7}}, "r": 9}),
+        ),
+    ];
+    for (script, expected) in cases {
+        let script = format!("def m = ['i.x': $.a.i.x + 1]; m.putAll($.a); {script}");
+        check_cases(&json!({"a": {"i": {"x": 7}}}), &[(&script, expected)]);
+    }
+}
+
+#[test]
+fn put_all_keeps_the_dotted_keys_of_an_unmapped_object() {
+    let object = json!({"i": {"x": 7}});
+    let create_expected = |x| json!({"a": object, "raw": {"i.x": x, "i": {"x": 7}}});
+    let cases = [
+        ("$.raw['i.x'] = 4; $.raw.putAll($.a)", create_expected(4)),
+        ("$.raw.putAll($.a); $.raw['i.x'] += 1", create_expected(4)),
+        (
+            "$.r = 1; $.raw.putAll($.a); $.remove('r')",
+            create_expected(3),
+        ),
+        (
+            "def m = [:]; m.putAll($.raw); m.putAll($.a); $.raw = m",
+            create_expected(3),
+        ),
+        (
+            "def m = ['i.x': 0]; m.putAll($.a); $.a.putAll(m); $.raw = m",
+            Value::Null,
+        ),
+    ];
+    check_cases(&json!({"a": object, "raw": {"i.x": 3}}), &cases);
+}

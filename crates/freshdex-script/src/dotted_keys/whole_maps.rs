@@ -29,7 +29,10 @@ impl<'a> Run<'_, 'a> {
         keys.extend(self.list_changed_keys(destination));
         for key in keys {
             self.heap.count_work(key.len())?;
-            if !key.contains('.') || !self.has_only_nested_value(map, key)? {
+            if !key.contains('.')
+                || self.dotted_keys.retained_keys.contains(key)
+                || !self.has_only_nested_value(map, key)?
+            {
                 continue;
             }
             let entry_id = create_entry_id(destination, key);
@@ -43,6 +46,9 @@ impl<'a> Run<'_, 'a> {
                 continue;
             }
             self.dotted_keys.original_values.remove(&entry_id);
+            if self.find_literal_key(destination, key)?.is_some() {
+                self.dotted_keys.cancelled_keys.insert(entry_id, ());
+            }
             self.drop_unstored_key(destination, key)?;
         }
         Ok(())
