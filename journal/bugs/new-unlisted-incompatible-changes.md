@@ -7,6 +7,7 @@ A `_source` parameter in the URL, the date pattern `X`, `include: []` and metada
 
 **Fix.** The changelog has those rows. The answers are unchanged: ignoring the `null` would differ from OpenSearch, with which `query_cases.py` compares such ranges.
 A row in the changelog alone would still let an unchanged program delete every row, so a change by query with such a range is a 400.
+The spellings tester found that this missed a key that changes whether a bound is inclusive: `{"lt": 2, "include_upper": true}` deleted one more row. That is now a 400 too.
 
 **Test.** `change_by_query_refuses_a_null_that_cancels_a_range_bound` failed before the fix.
 

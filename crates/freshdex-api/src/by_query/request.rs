@@ -43,10 +43,10 @@ fn parse_selection(
 ) -> freshdex_core::Result<Search> {
     let parse_body = |schema: &Schema| parse_search(schema, body, &Parameters::default());
     let mut search = parse_body(&definition.schema)?;
-    if let Some(name) = &search.cancelled_bound_field {
+    if let Some(name) = &search.overridden_bound_field {
         return Err(Error::invalid_request(format!(
-            "[range] on [{name}] has a bound and then null for the same side, which would remove the bound \
-             and change other rows; omit the null"
+            "[range] on [{name}] has a null or another key that overrides a bound of the same side, \
+             which would change other rows; send one bound per side"
         )));
     }
     let mut patterns = std::mem::take(&mut search.field_patterns);

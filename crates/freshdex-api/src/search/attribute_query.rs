@@ -179,20 +179,28 @@ impl QueryParser<'_> {
             let [inclusive_key, exclusive_key, legacy_key, legacy_flag_key] = keys;
             options.take_hints(&keys);
             let (mut bound, mut is_inclusive) = (&JsonValue::Null, true);
-            let mut has_any_bound = false;
+            let (mut has_any_bound, mut is_legacy_inclusive) = (false, true);
+            // `None` for `from` and `to`, which have a flag instead.
+            let mut is_key_inclusive = None;
             // As in OpenSearch, each key overrides those that precede it.
             for (key, value) in body.expect_object(name)? {
                 if key == inclusive_key || key == exclusive_key {
                     (bound, is_inclusive) = (value, key == inclusive_key);
+                    is_key_inclusive = Some(is_inclusive);
                 } else if key == legacy_key {
-                    bound = value;
+                    (bound, is_key_inclusive) = (value, None);
                 } else if key == legacy_flag_key && *value != JsonValue::Null {
                     is_inclusive = value.expect_boolean(key)?;
+                    is_legacy_inclusive = is_inclusive;
                 }
                 has_any_bound |= *bound != JsonValue::Null;
             }
-            if has_any_bound && *bound == JsonValue::Null {
-                self.cancelled_bound_field = Some(name.to_owned());
+            let is_overridden = match bound {
+                JsonValue::Null => has_any_bound,
+                _ => is_inclusive != is_key_inclusive.unwrap_or(is_legacy_inclusive),
+            };
+            if is_overridden {
+                self.overridden_bound_field = Some(name.to_owned());
             }
             Ok(match bound {
                 JsonValue::Null => Some(Bound::Unbounded),

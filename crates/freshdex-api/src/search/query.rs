@@ -26,8 +26,8 @@ pub(super) struct QueryParser<'a> {
     pub field_patterns: Vec<String>,
     /// Whether a `multi_match` has the pattern `*`, which `field_patterns` omits.
     pub searches_all_fields: bool,
-    /// The field of a `range` in which `null` has removed a bound.
-    pub cancelled_bound_field: Option<String>,
+    /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
+    pub overridden_bound_field: Option<String>,
 }
 
 /// The keys of a query's object. Each must be taken, or [`Self::finish_query`] refuses it.
@@ -329,7 +329,7 @@ impl<'a> QueryParser<'a> {
             multi_match_bytes: 0,
             field_patterns: Vec::new(),
             searches_all_fields: false,
-            cancelled_bound_field: None,
+            overridden_bound_field: None,
         }
     }
 

@@ -40,8 +40,8 @@ pub struct Search {
     pub(crate) field_patterns: Vec<String>,
     /// Whether a `multi_match` has the pattern `*`.
     pub(crate) searches_all_fields: bool,
-    /// The field of a `range` in which `null` has removed a bound.
-    pub(crate) cancelled_bound_field: Option<String>,
+    /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
+    pub(crate) overridden_bound_field: Option<String>,
     /// The index's stored-only fields, if only the templates can tell whether `field_patterns` covers one.
     pub(crate) unresolved_fields: Option<Box<StoredOnlyFields>>,
     field_options: FieldOptions,
@@ -104,7 +104,7 @@ pub fn parse_search_at_time(
     search.class = queries.class;
     search.field_patterns = queries.field_patterns;
     search.searches_all_fields = queries.searches_all_fields;
-    search.cancelled_bound_field = queries.cancelled_bound_field;
+    search.overridden_bound_field = queries.overridden_bound_field;
     if let Some(options) = body
         .find_member("highlight")
         .filter(|value| **value != JsonValue::Null)
@@ -244,7 +244,7 @@ impl Search {
             is_unordered: false,
             field_patterns: Vec::new(),
             searches_all_fields: false,
-            cancelled_bound_field: None,
+            overridden_bound_field: None,
             unresolved_fields: None,
             field_options: FieldOptions::default(),
         }

@@ -336,6 +336,13 @@ async fn change_by_query_refuses_a_null_that_cancels_a_range_bound() {
     for (bounds, is_refused) in [
         (r#"{"gt":null,"gte":null,"lt":2,"lte":null}"#, true),
         (r#"{"from":2,"gt":null}"#, true),
+        (r#"{"lt":2,"include_upper":true}"#, true),
+        (r#"{"lt":null,"to":2}"#, true),
+        (
+            r#"{"include_upper":false,"to":2,"from":null,"include_lower":false}"#,
+            false,
+        ),
+        (r#"{"gte":null,"gt":1,"lt":2,"include_upper":false}"#, false),
         (r#"{"lt":null,"lte":2,"gt":null}"#, false),
         (r#"{"lt":2,"lte":null,"to":3}"#, false),
         (r#"{"from":null,"to":2,"include_upper":null}"#, false),
