@@ -173,6 +173,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Dotted keys lost values in copies of the source and across spellings](new-dotted-key-in-copied-source.md)
 - [`putAll` and comparisons of maps missed dotted keys (`size` is open)](new-dotted-key-in-put-all.md)
 - [`putAll` lost the value of a dotted key](new-put-all-loses-dotted-key.md)
+- [A removed dotted key reads the row's other spelling (open)](new-removed-stored-key-reads-nested.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [Three valid scripts with dotted keys were refused](new-dotted-key-needless-refusals.md)
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)

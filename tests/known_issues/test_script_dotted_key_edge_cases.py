@@ -167,6 +167,15 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         )
         check_promise(actual, {"stock": 3})
 
+    @expect_failure
+    def test_removed_stored_key_is_absent_beside_its_nested_form(self) -> None:
+        self.require_success("PUT", "", {"mappings": {"dynamic": False}})
+        self.require_success("PUT", "/_doc/1", {"size": {"width": 7}, "size.width": 1})
+        self.require_success("PUT", "/_mapping", {"properties": {"size.width": {"type": "long"}}})
+        script = "ctx._source.remove('size.width'); ctx._source.has_key = ctx._source.containsKey('size.width')"
+        self.require_success("POST", "/_update/1", {"script": script})
+        check_promise(self.require_success("GET", "/_source/1"), {"size": {"width": 7}, "has_key": False})
+
     def update_row(self, script: str) -> Json:
         """Returns the result of `script` on a row that was sent with the dotted key `size.width`."""
         self.require_success("PUT", "", {"mappings": {"properties": {"size.width": {"type": "long"}}}})
