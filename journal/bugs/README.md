@@ -136,6 +136,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A bulk item is parsed with a field that a later item adds](new-bulk-item-sees-later-field.md)
 - [Over a slow peer link, a large bulk was aborted at every attempt](new-bulk-never-commits-slow-link.md)
 - [A large bulk for several indexes got 503 on a slow link](new-bulk-of-several-indexes-unstaged.md)
+- [A bulk read its rows again until a 503 while other clients deleted them](new-bulk-repeats-read.md)
 - [A script in a bulk got 400 for a new field that the prediction missed](new-bulk-script-branch-hides-field.md)
 - [A bulk's script reported `noop` where it fails alone](new-bulk-script-fails-or-skips.md)
 - [A bulk with an unmapped field saw half of another batch](new-bulk-sees-half-batch.md)
@@ -143,6 +144,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A scripted `_update_by_query` erased an old dotted key](new-by-query-erases-dotted-key.md)
+- [An update by query ignores an empty object for a dotted key of an unmapped object (open)](new-by-query-ignores-empty-object.md)
 - [A scripted `_update_by_query` mishandled rows with unmapped dotted keys](new-by-query-second-run.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
@@ -150,8 +152,6 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
 - [A valid update got a version conflict when its row changed before a new field (partly open)](new-changed-row-gets-conflict.md)
-- [A bulk read its rows again until a 503 while other clients deleted them](new-bulk-repeats-read.md)
-- [A mapped update of a concurrently created row got 409](new-guarded-update-conflicts.md)
 - [Each child of a split downloaded a damaged cache file for itself](new-children-download-damaged-parent.md)
 - [After a cache loss, each child of a split downloaded its whole parent](new-children-download-parent.md)
 - [Concurrent staged writes delayed each other without a timeout](new-concurrent-uploads-starve.md)
@@ -172,8 +172,6 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An old dotted key within an array outlived a patch](new-dotted-key-in-array-keeps-matching.md)
 - [Dotted keys lost values in copies of the source and across spellings](new-dotted-key-in-copied-source.md)
 - [`putAll` and comparisons of maps missed dotted keys (`size` is open)](new-dotted-key-in-put-all.md)
-- [`putAll` lost the value of a dotted key](new-put-all-loses-dotted-key.md)
-- [A removed dotted key reads the row's other spelling (open)](new-removed-stored-key-reads-nested.md)
 - [A script that read an object of a new dotted key mapped the type of its other branch](new-dotted-key-maps-wrong-type.md)
 - [Three valid scripts with dotted keys were refused](new-dotted-key-needless-refusals.md)
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
@@ -181,6 +179,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
 - [A drain fails writes while all PUTs take seconds (open)](new-drain-on-slow-store-fails-writes.md)
 - [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
+- [A drain timeout beside a slow node stops the searches of all indexes (open)](new-drain-timeout-stops-searches.md)
 - [A drain to a standby that cannot read the store stops writes](new-drain-to-blocked-standby.md)
 - [A drain handed a shard to a standby that then had to load it again](new-drain-to-outdated-standby.md)
 - [A drain waited for a target that had lost the store](new-drain-to-storeless-target.md)
@@ -199,13 +198,16 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A catalog change was applied twice after a thousand other requests](new-evicted-change-token.md)
 - [A slow owner keeps a shard whose standby is excluded](new-excluded-standby-keeps-slow-owner.md)
 - [An export widened the mode of the file that it replaced](new-export-output-file.md)
+- [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
 - [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
 - [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
+- [On a slow store, replacing an owner takes longer than its final flush (open)](new-final-flush-takeover-is-slower.md)
 - [Flushes kept a node from proving the loss of a log's end](new-flushes-delay-log-positions.md)
 - [A forwarded 429 or 503 had no `Retry-After`](new-forwarded-refusal-lacks-retry-after.md)
 - [Searches for frequent words timed out on a node that `dd3df4c` could serve](new-frequent-words-saturate-node.md)
 - [Pages by `from` in the default order overlap across a flush](new-from-pages-across-flush.md)
 - [Four edge cases of fuzzy matches and highlights](new-fuzzy-and-highlight-edge-cases.md)
+- [A mapped update of a concurrently created row got 409](new-guarded-update-conflicts.md)
 - [Health was briefly red while the coordinator drained](new-health-red-in-coordinator-drain.md)
 - [Hedges kept a store with a limited request rate saturated](new-hedges-saturate-store.md)
 - [`--help` printed a key in `FRESHDEX_URL`](new-help-shows-key.md)
@@ -240,6 +242,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
 - [A change by query with `now` counts as idempotent (no bug)](new-now-counts-as-idempotent.md)
 - [A new field in an array of objects truncated its document's fractions](new-object-array-truncates-fraction.md)
+- [A backup of 0.1.0 did not import into an existing index with its own mapping (partly open)](new-old-backup-existing-index.md)
 - [Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator](new-old-coordinator-blocks-bulk.md)
 - [The first reads on an outdated cluster state missed the last writes](new-older-state-hides-last-writes.md)
 - [A request that opened a scroll got 404 when another node was killed](new-opening-scroll-gets-404.md)
@@ -253,6 +256,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
 - [An interrupted takeover discarded the cache's proof of a lost log end](new-position-proof-used-once.md)
 - [A drain's probe left a new index red](new-probe-before-manifest.md)
+- [`putAll` lost the value of a dotted key](new-put-all-loses-dotted-key.md)
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
 - [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
 - [A store that is slow at random makes single nodes unhealthy](new-random-slow-store.md)
@@ -260,18 +264,20 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Truncated files of one index quarantined another index](new-read-errors-quarantine-other-index.md)
 - [The recipe for reordered patches reads whole rows under `dynamic: true`](new-recipe-reads-whole-rows.md)
 - [During an upgrade, an upsert that got 409 for a remembered delete mapped its field (partly open)](new-refused-upsert-maps-field-during-upgrade.md)
-- [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
+- [A removed dotted key reads the row's other spelling (open)](new-removed-stored-key-reads-nested.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
 - [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
 - [A standby with slow downloads reported replaced files as missing](new-replaced-file-reported-missing.md)
+- [A shard was red for a segment that `dd3df4c` had replayed (open in part)](new-replayed-segment-reported.md)
 - [A restart soon after a wide split exhausted the node's memory](new-restart-after-split-exhausts-memory.md)
 - [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
 - [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
 - [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
+- [After a rolling upgrade, a returned segment undid an acknowledged write](new-returned-segment-undoes-create.md)
 - [A returning node with many shards stalled their owners](new-returning-standby-stalls-owners.md)
 - [A small bulk of scripts stalled other indexes' reads for seconds](new-sample-of-wide-member-stalls-node.md)
 - [Pages by a large `scaled_float` skipped rows or never ended](new-scaled-single-value-pages.md)
@@ -307,6 +313,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
 - [Seeds with large writes exceeded the simulator's memory limit](new-simulator-retains-large-writes.md)
+- [During an upgrade, a coordinator's drain on a slow store stops requests (open)](new-slow-election-after-drain.md)
 - [A store that was slow for both nodes made a drain stop writes (open in part)](new-slow-store-blocks-drain.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
 - [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
@@ -322,6 +329,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A split into 1,024 shards delays writes by about 3 s (open)](new-split-into-many-shards.md)
 - [A split with many remembered deletes exhausted the node's memory](new-split-limit-ignores-deletes.md)
 - [A child of a split got the content of a deleted file](new-split-maps-deleted-file.md)
+- [After an upgrade, a segment that returned to a split parent's log was deleted](new-split-parent-segment-deleted.md)
 - [Two simulations of splits depended on their schedule](new-split-simulations-depend-on-their-schedule.md)
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
 - [A split failed writes beside an owner that could not upload table files (open during an upgrade)](new-split-waits-for-stalled-uploads.md)
@@ -363,13 +371,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
 - [During an upgrade, a drain to a node that cannot read the store stops writes (open)](new-upgrade-drain-to-unreadable-target.md)
 - [A segment that returned after an upgrade was deleted without a report (open in part)](new-upgrade-drops-epoch-ends.md)
-- [After a rolling upgrade, a returned segment undid an acknowledged write](seals-returned-segment-undoes-create.md)
-- [A shard was red for a segment that `dd3df4c` had replayed (open in part)](seals-replayed-segment-reported.md)
-- [After an upgrade, a segment that returned to a split parent's log was deleted](seals-split-parent-segment-deleted.md)
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
-- [A backup of 0.1.0 did not import into an existing index with its own mapping (partly open)](new-old-backup-existing-index.md)
 - [During an upgrade, new fields starved the writes of a node with slow GETs](new-upgrade-write-starved-by-fields.md)
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)

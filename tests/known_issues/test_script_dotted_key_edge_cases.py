@@ -176,6 +176,15 @@ class DottedKeyEdgeCaseTest(unittest.TestCase):
         self.require_success("POST", "/_update/1", {"script": script})
         check_promise(self.require_success("GET", "/_source/1"), {"size": {"width": 7}, "has_key": False})
 
+    @expect_failure
+    def test_update_by_query_stores_an_empty_object_at_a_dotted_key_of_an_unmapped_object(self) -> None:
+        self.require_success("PUT", "", {"mappings": {"dynamic": False}})
+        self.require_success("PUT", "/_doc/1", {"box": {"size": {"width": 1}}})
+        self.require_success("PUT", "/_mapping", {"dynamic": True})
+        self.require_success("POST", "/_update_by_query", {"script": "ctx._source['box.size'] = [:]"})
+        source = self.require_success("GET", "/_source/1")
+        check_promise(source.get("box.size", source["box"].get("size")), {})
+
     def update_row(self, script: str) -> Json:
         """Returns the result of `script` on a row that was sent with the dotted key `size.width`."""
         self.require_success("PUT", "", {"mappings": {"properties": {"size.width": {"type": "long"}}}})

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::{FAULT_DURATION, SEED_COUNT, TOPOLOGY};
 use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
-fn is_affected_put(request: &StoreRequest, affects_only_log: bool) -> bool {
+pub(super) fn is_affected_put(request: &StoreRequest, affects_only_log: bool) -> bool {
     request.method == Method::Put
         && match request.object_kind {
             ObjectKind::Lease | ObjectKind::Other => false,

@@ -112,3 +112,28 @@ fn equally_slow_final_flushes_replace_no_owner_and_make_no_node_unhealthy() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "a write failed during the split")]
+fn known_issue_takeover_on_a_slow_store_takes_longer_than_the_final_flush() {
+    run_with_unflushed_writes(create_node_config(), async |seed, workload| {
+        let (cluster, slow_machine) = (&workload.cluster, seed as usize % 3);
+        cluster.store.add_rule(FAULT_DURATION, move |request| {
+            let is_slow_upload = request.machine == slow_machine
+                && request.method == Method::Put
+                && request.object_kind == ObjectKind::TableFile;
+            let delay = SECOND / 4 + 2 * SECOND * u32::from(is_slow_upload);
+            Some(StoreFault::DelayRequest(delay))
+        });
+        let gateway = cluster.choose_gateway().await;
+        start_split(workload, &gateway);
+        let end_time = Instant::now() + 25 * SECOND;
+        while Instant::now() < end_time {
+            ensure!(
+                workload.send_write(&gateway).await,
+                "a write failed during the split"
+            );
+        }
+        Ok(())
+    });
+}

@@ -3,7 +3,7 @@
 **Found by** a tester of the seal markers, which had caused it. An upgraded owner sealed a log and stored the marker. The lost segment was put back, and a `dd3df4c` owner replayed it and drained to an upgraded standby.
 All rows were present, but the shard was red and asked for the writes again.
 
-**Cause.** The standby [recorded no end for that epoch](seals-returned-segment-undoes-create.md), so the outdated marker counted as its end.
+**Cause.** The standby [recorded no end for that epoch](new-returned-segment-undoes-create.md), so the outdated marker counted as its end.
 
 **Fix.** The takeover records that end, which overrides the marker. Where no end is recorded, the report says that the shard "may lack" the writes, and asks for a check of the rows.
 
