@@ -199,6 +199,9 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A slow owner keeps a shard whose standby is excluded](new-excluded-standby-keeps-slow-owner.md)
 - [An export widened the mode of the file that it replaced](new-export-output-file.md)
 - [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
+- [During an upgrade, a valid script on a dotted key gets 409 (open)](new-dotted-script-refused-during-upgrade.md)
+- [During an upgrade, a stale upsert gets the wrong error type (open)](new-stale-upsert-error-type-during-upgrade.md)
+- [During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)](new-valid-upsert-after-replay-during-upgrade.md)
 - [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
 - [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
 - [On a slow store, replacing an owner takes longer than its final flush (open)](new-final-flush-takeover-is-slower.md)

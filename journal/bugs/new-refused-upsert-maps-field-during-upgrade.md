@@ -14,7 +14,7 @@ before and none afterward, in each of six forms of upsert. Valid upserts still m
 
 **Open.**
 
-- After a delete in the same bulk, the upsert still gets 429, and 409 when it is repeated (`known_issue_upsert_below_a_delete_of_its_bulk_gets_409_during_an_upgrade`). Accepting its conflict caused [false conflicts](new-false-conflict-during-upgrade.md).
+- After a delete in the same bulk, the upsert still gets 429, or [a 409 of another type](new-stale-upsert-error-type-during-upgrade.md) before a later item, and a version conflict when it is repeated (`known_issue_upsert_below_a_delete_of_its_bulk_gets_409_during_an_upgrade`). Accepting its conflict caused [false conflicts](new-false-conflict-during-upgrade.md).
 - Only upserts are probed. If an earlier item of the bulk recreates a deleted row, the dry run underestimates its version, so an update that then gets 409 maps its field (`known_issue_refused_update_of_a_recreated_row_maps_no_field_during_an_upgrade`). No fix was attempted.
 
 **Cost.** During an upgrade, one more commit for a request whose upsert of a missing row has an external version and an unmapped field.

@@ -9,8 +9,8 @@ use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{
-    MemberDecoder, MemberName, OperationDecoder, OperationKind, OperationResult, OperationStatus,
-    SemanticsVersion,
+    Condition, MemberDecoder, MemberName, OperationDecoder, OperationKind, OperationResult,
+    OperationStatus, SemanticsVersion,
 };
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
@@ -65,6 +65,8 @@ pub struct State {
     pub error: Option<Error>,
     /// The results of keys that are not `Updated`.
     pub statuses: BTreeMap<&'static str, OperationStatus>,
+    /// Returns the result of each operation, instead of `statuses`.
+    pub status_hook: Option<fn(OperationKind, Condition) -> OperationStatus>,
     /// Makes each write report `_version` 0, as an owner below cluster version 3 does for a deleted row.
     pub omits_document_versions: bool,
     pub search_response: SearchResponse,
@@ -302,11 +304,9 @@ impl Service for MockService {
             .extend(operations.map(|operation| operation.unwrap().semantics));
         self.write_finished.notify_one();
         // The sequence number is the length of the key, which lets a test match results to items.
-        let create_result = |key: &str| OperationResult {
-            status: state
-                .statuses
-                .get(key)
-                .copied()
+        let create_result = |key: &str, kind, condition| OperationResult {
+            status: (state.status_hook.map(|hook| hook(kind, condition)))
+                .or_else(|| state.statuses.get(key).copied())
                 .unwrap_or(OperationStatus::Updated),
             document_version: if state.omits_document_versions { 0 } else { 2 },
             sequence_number: key.len() as u64,
@@ -314,7 +314,8 @@ impl Service for MockService {
         };
         let create_results = |shard: &ShardOperations| {
             OperationDecoder::new(&shard.encoded)
-                .map(|operation| create_result(operation.unwrap().key))
+                .map(Result::unwrap)
+                .map(|operation| create_result(operation.key, operation.kind, operation.condition))
                 .collect()
         };
         Ok(shards.iter().map(create_results).collect())

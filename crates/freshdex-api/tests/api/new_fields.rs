@@ -2,7 +2,7 @@
 
 use freshdex_core::catalog::{IndexTemplate, TemplateKind, Templates};
 use freshdex_core::cluster_version::ClusterVersion;
-use freshdex_core::operation::OperationStatus;
+use freshdex_core::operation::{Condition, OperationKind, OperationStatus};
 use serde_json::{Value, json};
 
 use crate::harness::TestServer;
@@ -289,6 +289,7 @@ async fn upsert_after_a_prevented_delete_can_be_repeated_during_an_upgrade() {
 #[should_panic(expected = "a version conflict has another status")]
 async fn known_issue_upsert_below_a_delete_of_its_bulk_gets_409_during_an_upgrade() {
     let (status, _) = send_conflicting_bulk(BULK_WITH_UPSERT_BELOW_DELETE, true).await;
+    assert!(status == 429 || status == 409, "unexpected status {status}");
     assert_eq!(status, 409, "a version conflict has another status");
 }
 
@@ -305,4 +306,91 @@ async fn known_issue_refused_update_of_a_recreated_row_maps_no_field_during_an_u
     let (status, is_mapped) = send_conflicting_bulk(bulk, true).await;
     assert_eq!(status, 409);
     assert!(!is_mapped, "the refused update has mapped its field");
+}
+
+/// Returns the result of the update at `item_index` of `bulk`. The mock's row is deleted with external version 5, which
+/// it does not report, as an owner of `dd3df4c`.
+async fn update_deleted_row(bulk: String, item_index: usize) -> Value {
+    let server = start_server().await;
+    server.lock_state().cluster_version = Some(ClusterVersion::V2);
+    server.lock_state().omits_document_versions = true;
+    server.lock_state().status_hook = Some(|kind, condition| match (kind, condition) {
+        (OperationKind::Delete, _) => OperationStatus::Deleted,
+        (OperationKind::Update, _) => OperationStatus::DocumentMissing,
+        (_, Condition::External(..=5)) => OperationStatus::VersionConflict,
+        _ => OperationStatus::Created,
+    });
+    let response = server.send_request("POST /dynamic/_bulk", bulk).await;
+    response.expect_json(200)["items"][item_index]["update"].clone()
+}
+
+/// Asserts that the bulk item `result` has `expected_status` or a `concurrent_modification_exception`, and then that it
+/// does not have the latter.
+fn assert_no_order_conflict(result: &Value, expected_status: u16) {
+    let is_order_conflict = result["error"]["type"] == "concurrent_modification_exception";
+    let status = if is_order_conflict {
+        409
+    } else {
+        expected_status
+    };
+    assert_eq!(result["status"], status, "unexpected result {result}");
+    assert!(
+        !is_order_conflict,
+        "order conflict without a concurrent request"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "order conflict without a concurrent request")]
+async fn known_issue_stale_upsert_before_a_later_item_gets_a_version_conflict_during_an_upgrade() {
+    let bulk = r#"{"delete":{"_id":"existing","version":5,"version_type":"external"}}
+{"update":{"_id":"existing","version":4,"version_type":"external"}}
+{"doc":{"added":1},"doc_as_upsert":true}
+{"update":{"_id":"existing","version":6,"version_type":"external"}}
+{"doc":{},"doc_as_upsert":true}
+"#;
+    let result = update_deleted_row(bulk.to_owned(), 1).await;
+    assert_no_order_conflict(&result, 409);
+    assert_eq!(result["error"]["type"], "version_conflict_engine_exception");
+}
+
+#[tokio::test]
+#[should_panic(expected = "order conflict without a concurrent request")]
+async fn known_issue_valid_upsert_after_a_stale_write_creates_its_row_during_an_upgrade() {
+    let stale_write = r#"{"index":{"_id":"missing","version":4,"version_type":"external"}}
+{}
+"#;
+    let updates = r#"{"update":{"_id":"missing","version":6,"version_type":"external"}}
+{"doc":{},"upsert":{"added":1}}
+{"update":{"_id":"missing","version":7,"version_type":"external"}}
+{"doc":{}}
+"#;
+    let control = update_deleted_row(updates.to_owned(), 0).await;
+    assert_eq!(control["status"], 201, "the control has failed: {control}");
+    let result = update_deleted_row(format!("{stale_write}{updates}"), 1).await;
+    assert_no_order_conflict(&result, 201);
+}
+
+/// Returns the result of a script that assigns an unmapped dotted key between two other items of its row.
+async fn assign_dotted_key(cluster_version: ClusterVersion) -> Value {
+    let bulk = r#"{"index":{"_id":"missing"}}
+{"stock":1,"price.net":null}
+{"update":{"_id":"missing"}}
+{"script":"ctx._source['price.net'] = 6"}
+{"update":{"_id":"missing"}}
+{"doc":{"stock":2}}
+"#;
+    let server = start_server().await;
+    server.lock_state().cluster_version = Some(cluster_version);
+    server.lock_state().statuses.clear();
+    let response = server.send_request("POST /dynamic/_bulk", bulk).await;
+    response.expect_json(200)["items"][1]["update"].clone()
+}
+
+#[tokio::test]
+#[should_panic(expected = "order conflict without a concurrent request")]
+async fn known_issue_script_on_an_unmapped_dotted_key_is_applied_during_an_upgrade() {
+    let control = assign_dotted_key(ClusterVersion::V3).await;
+    assert_eq!(control["status"], 200, "the control has failed: {control}");
+    assert_no_order_conflict(&assign_dotted_key(ClusterVersion::V2).await, 200);
 }
