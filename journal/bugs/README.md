@@ -148,6 +148,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A scripted `_update_by_query` mishandled rows with unmapped dotted keys](new-by-query-second-run.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
+- [The search for lost dotted keys exceeds a script's work limit (open)](new-cancelled-key-exceeds-work-limit.md)
 - [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
@@ -239,6 +240,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
 - [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
+- [A script gets 400 if it stores a merged map in a mapped object and a new one (open)](new-merged-map-in-new-object-refused.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
@@ -259,6 +261,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
 - [An interrupted takeover discarded the cache's proof of a lost log end](new-position-proof-used-once.md)
 - [A drain's probe left a new index red](new-probe-before-manifest.md)
+- [`putAll` drops a dotted key of an object with `dynamic: false` (open)](new-put-all-drops-key-of-declared-object.md)
 - [`putAll` lost the value of a dotted key](new-put-all-loses-dotted-key.md)
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
 - [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
@@ -279,6 +282,8 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
 - [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
+- [A script reads a dotted default and deletes the row if its map ends in a new object (open)](new-retained-default-deletes-row.md)
+- [A dotted default replaces the stored value if its map ends in an unmapped object (open)](new-retained-default-replaces-value.md)
 - [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
 - [After a rolling upgrade, a returned segment undid an acknowledged write](new-returned-segment-undoes-create.md)
 - [A returning node with many shards stalled their owners](new-returning-standby-stalls-owners.md)
