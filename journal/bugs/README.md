@@ -130,6 +130,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
+- [The first takeover after an upgrade lists each ancestor's log while writes wait (open)](new-ancestor-lists-delay-takeover.md)
 - [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
 - [Balancing left shards on a node that could not write to their index](new-balancing-to-unwritable-node.md)
 - [On a single node, a bulk waited for one store GET per alias](new-bulk-confirms-each-alias.md)
@@ -178,6 +179,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
 - [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
+- [During an upgrade, a valid script on a dotted key gets 409 (open)](new-dotted-script-refused-during-upgrade.md)
 - [A drain fails writes while all PUTs take seconds (open)](new-drain-on-slow-store-fails-writes.md)
 - [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
 - [A drain timeout beside a slow node stops the searches of all indexes (open)](new-drain-timeout-stops-searches.md)
@@ -200,9 +202,6 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A slow owner keeps a shard whose standby is excluded](new-excluded-standby-keeps-slow-owner.md)
 - [An export widened the mode of the file that it replaced](new-export-output-file.md)
 - [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
-- [During an upgrade, a valid script on a dotted key gets 409 (open)](new-dotted-script-refused-during-upgrade.md)
-- [During an upgrade, a stale upsert gets the wrong error type (open)](new-stale-upsert-error-type-during-upgrade.md)
-- [During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)](new-valid-upsert-after-replay-during-upgrade.md)
 - [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
 - [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
 - [On a slow store, replacing an owner takes longer than its final flush (open)](new-final-flush-takeover-is-slower.md)
@@ -277,7 +276,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
 - [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
 - [A standby with slow downloads reported replaced files as missing](new-replaced-file-reported-missing.md)
-- [A shard was red for a segment that `dd3df4c` had replayed (open in part)](new-replayed-segment-reported.md)
+- [A shard is red for a segment that `dd3df4c` has replayed (open)](new-replayed-segment-reported.md)
 - [A restart soon after a wide split exhausted the node's memory](new-restart-after-split-exhausts-memory.md)
 - [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
@@ -342,6 +341,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
 - [A split failed writes beside an owner that could not upload table files (open during an upgrade)](new-split-waits-for-stalled-uploads.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
+- [During an upgrade, a stale upsert gets the wrong error type (open)](new-stale-upsert-error-type-during-upgrade.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
 - [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
@@ -354,6 +354,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [Some searches ignored a field that a template had disabled (open for two kinds of search and one of change)](new-stored-only-fields.md)
 - [A new coordinator never replaced an owner without the store](new-storeless-owner-never-replaced.md)
 - [A takeover waited for the standby loads of a restarted node](new-takeover-behind-standby-loads.md)
+- [A standby's takeover overrode a seal marker, and a restart reverted a write](new-takeover-overrides-marker.md)
 - [A task that was reported as ended changed rows after a partition](new-task-continues-after-partition.md)
 - [A node that had just restarted answered a change by query with "its node was removed"](new-task-on-restarted-node.md)
 - [A throttled task that was reported as ended resumed after restarts](new-task-revives.md)
@@ -386,6 +387,7 @@ Together, the fixes cost 13% more CPU on one node and 34% on three. A single nod
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
 - [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
+- [During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)](new-valid-upsert-after-replay-during-upgrade.md)
 - [An update that got 409 mapped a field after a versioned patch without a change](new-versioned-noop-maps-field.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
 - [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)

@@ -37,6 +37,7 @@ pub fn is_beyond_seal(position: LogPosition, ends: &EpochEnds) -> bool {
 /// Returns the ends that `recorded_ends` lacks, of the sealed epochs from `start` up to but excluding `end_epoch`.
 ///
 /// Omits an epoch whose listing has a gap before its first seal, so each end is the one that a replay would find.
+/// Also omits one in which a segment has replaced a marked seal, because the caller may not have replayed that segment.
 pub async fn list_unrecorded_ends(
     store: &Store,
     directory: &str,
@@ -49,10 +50,15 @@ pub async fn list_unrecorded_ends(
     if epochs.is_empty() {
         return EpochEnds::new();
     }
-    let sizes = parse_segments(&list_log_objects(store, directory, start).await, start);
+    let objects = list_log_objects(store, directory, start).await;
+    let sizes = parse_segments(&objects, start);
+    let marked_positions = parse_seal_markers(&objects);
     let find_end = |epoch| {
         let mut position = start.max(LogPosition::start_of_epoch(epoch));
         while !is_seal_size(*sizes.get(&position)?) {
+            if marked_positions.contains(&position) {
+                return None;
+            }
             position.sequence += 1;
         }
         Some((epoch, position.sequence))

@@ -1,9 +1,10 @@
 //! Segments that replace a seal: how they are dated, and what a split does with them.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_simulation::store::{Method, StoreFault};
 use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use serde_json::{Map, Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Objects, run_with_shards};
 use crate::{Fixture, SECOND};
@@ -58,8 +59,25 @@ impl Fixture {
             .context("no replay_point")
     }
 
+    /// Rewrites all manifests as a split by release dd3df4c leaves them.
+    fn remove_ancestor_ends(&self) -> Result<()> {
+        let mut manifests = self.workload.cluster.store.list_objects();
+        manifests.retain(|path, _| path.ends_with("/manifest"));
+        for (path, object) in manifests {
+            let mut manifest: Map<String, Value> = serde_json::from_slice(&object[HEADER_BYTES..])?;
+            for ancestor in manifest["ancestors"]
+                .as_array_mut()
+                .context("no ancestors")?
+            {
+                ancestor["epoch_ends"] = json!({});
+            }
+            self.rewrite_manifest(path, &object, &manifest)?;
+        }
+        Ok(())
+    }
+
     /// Lets the standby, whose replay point is in the current epoch, take over from an owner of release dd3df4c.
-    async fn fail_over_without_epoch_ends(&self) -> Result<()> {
+    async fn fail_over_without_epoch_ends(&self, returned_segments: Objects) -> Result<()> {
         let cluster = &self.workload.cluster;
         let status = cluster.wait_until_green().await?;
         let machine = (status.shards[0].owner.as_ref())
@@ -71,6 +89,7 @@ impl Fixture {
             sleep(SECOND).await;
         }
         cluster.kill_node(machine);
+        self.put_objects(returned_segments);
         let replay_epoch = self.remove_epoch_ends()?;
         ensure!(replay_epoch == 1, "incomplete schedule: epoch 1 is flushed");
         sleep(10 * SECOND).await;
@@ -270,7 +289,7 @@ fn segment_that_is_put_back_after_an_upgrade_is_kept_and_reported() {
 fn segment_that_returns_after_a_rolling_upgrade_is_not_replayed() {
     run_with_shards(4, 1, async |fixture| {
         let late_segments = fixture.seal_without_last_segment().await?;
-        fixture.fail_over_without_epoch_ends().await?;
+        fixture.fail_over_without_epoch_ends(Objects::new()).await?;
         fixture.stop_nodes().await;
         fixture.put_objects(late_segments.clone());
         fixture.start_nodes();
@@ -284,7 +303,24 @@ fn segment_that_returns_after_a_rolling_upgrade_is_not_replayed() {
 }
 
 #[test]
-fn segment_that_an_earlier_release_has_replayed_is_not_reported() {
+fn segment_that_returns_under_an_owner_of_an_earlier_release_is_kept_and_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture
+            .fail_over_without_epoch_ends(late_segments.clone())
+            .await?;
+        sleep(40 * SECOND).await;
+        fixture.check_objects_are_stored(&late_segments)?;
+        fixture.check_red_reason(RESTORED_REASON).await?;
+        fixture.remove_objects(&late_segments);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a replayed segment is reported")]
+fn known_issue_segment_that_an_earlier_release_has_replayed_is_reported() {
     run_with_shards(4, 1, async |fixture| {
         let late_segments = fixture.seal_without_last_segment().await?;
         sleep(10 * SECOND).await;
@@ -293,10 +329,15 @@ fn segment_that_an_earlier_release_has_replayed_is_not_reported() {
             fixture.remove_epoch_ends()?;
             fixture.put_objects(late_segments);
             fixture.start_nodes();
-            fixture.fail_over_without_epoch_ends().await?;
+            fixture.fail_over_without_epoch_ends(Objects::new()).await?;
             // The reset of the store removes these writes.
             (fixture.workload.history.lock()).remove_last_responses(FAILOVER_WRITE_COUNT);
             sleep(40 * SECOND).await;
+            let report = fixture.check_red_reason("may lack its writes").await;
+            ensure!(
+                report.is_err(),
+                "known issue: a replayed segment is reported"
+            );
             fixture.workload.cluster.wait_until_green().await.map(drop)
         };
         fixture.run_and_reset_store(scenario).await
@@ -344,19 +385,7 @@ fn segment_that_returns_to_a_split_parent_after_an_upgrade_is_kept_and_reported(
             fixture.split_index(2).await?;
             sleep(10 * SECOND).await;
             fixture.stop_nodes().await;
-            let mut manifests = fixture.workload.cluster.store.list_objects();
-            manifests.retain(|path, _| path.ends_with("/manifest"));
-            for (path, object) in manifests {
-                let mut manifest: Map<String, Value> =
-                    serde_json::from_slice(&object[HEADER_BYTES..])?;
-                for ancestor in manifest["ancestors"]
-                    .as_array_mut()
-                    .context("no ancestors")?
-                {
-                    ancestor["epoch_ends"] = json!({});
-                }
-                fixture.rewrite_manifest(path, &object, &manifest)?;
-            }
+            fixture.remove_ancestor_ends()?;
             fixture.start_nodes();
             sleep(20 * SECOND).await;
             fixture.workload.cluster.wait_until_green().await?;
@@ -367,6 +396,39 @@ fn segment_that_returns_to_a_split_parent_after_an_upgrade_is_kept_and_reported(
             fixture.remove_objects(&late_segments);
             sleep(5 * SECOND).await;
             fixture.workload.cluster.wait_until_green().await.map(drop)
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "without the ancestor's ends")]
+fn known_issue_takeover_after_an_upgrade_waits_for_a_list_of_each_ancestor() {
+    run_with_shards(1, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.seal_without_last_segment().await?;
+        let scenario = async {
+            fixture.split_index(2).await?;
+            let mut durations = Vec::new();
+            for is_upgrade in [false, true] {
+                sleep(30 * SECOND).await;
+                fixture.stop_nodes().await;
+                if is_upgrade {
+                    fixture.remove_ancestor_ends()?;
+                }
+                cluster.store.add_rule(30 * SECOND, |request| {
+                    (request.method == Method::List).then_some(StoreFault::DelayReply(SECOND))
+                });
+                let start_time = Instant::now();
+                fixture.start_nodes();
+                cluster.wait_until_green().await?;
+                durations.push(start_time.elapsed());
+            }
+            ensure!(
+                durations[1] < durations[0] + SECOND / 2,
+                "a start with and without the ancestor's ends took {durations:?}"
+            );
+            Ok(())
         };
         fixture.run_and_reset_store(scenario).await
     });
