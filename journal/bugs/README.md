@@ -2,7 +2,7 @@
 
 One entry per bug: who found it, how it showed, its cause, the fix and its test. [leads.md](leads.md) has the result of each unconfirmed lead.
 
-Together, the fixes cost 13% more CPU on one node and 34% on three. A single node's p99 rises by 80 ms for writes and 59 ms for searches, by the medians of
+Together, the fixes cost 14% more CPU on one node and 39% on three. A single node's p99 rises by 84 ms for writes and 63 ms for searches, by the medians of
 [three alternating runs](../../docs/performance.md#current-release). The single fixes were not separated in those runs.
 
 ## Lost or altered data
