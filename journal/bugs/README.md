@@ -241,6 +241,7 @@ Together, the fixes cost 14% more CPU on one node and 39% on three. A single nod
 - [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
 - [A script gets 400 if it stores a merged map in a mapped object and a new one (open)](new-merged-map-in-new-object-refused.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
+- [A brief absence of a manifest and one WAL segment needs an operator (open)](new-missing-manifest-and-segment-need-repair.md)
 - [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
