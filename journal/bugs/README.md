@@ -130,6 +130,7 @@ Together, the fixes cost 14% more CPU on one node and 39% on three. A single nod
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
+- [After an upgrade, a returned segment at a split parent's seal marker is deleted (open)](new-ancestor-end-overrides-marker.md)
 - [The first takeover after an upgrade lists each ancestor's log while writes wait (open)](new-ancestor-lists-delay-takeover.md)
 - [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
 - [Balancing left shards on a node that could not write to their index](new-balancing-to-unwritable-node.md)
@@ -251,6 +252,7 @@ Together, the fixes cost 14% more CPU on one node and 39% on three. A single nod
 - [Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator](new-old-coordinator-blocks-bulk.md)
 - [The first reads on an outdated cluster state missed the last writes](new-older-state-hides-last-writes.md)
 - [A request that opened a scroll got 404 when another node was killed](new-opening-scroll-gets-404.md)
+- [A seal at an outdated marker hides the loss of a replayed segment (open)](new-outdated-marker-truncates-log.md)
 - [A former owner acknowledged a segment that had overwritten its seal](new-overwritten-seal-acknowledges-write.md)
 - [A slow bulk got 503 if its shard changed its owner](new-owner-change-unstages.md)
 - [Searches fail in a partial partition, with green health](new-partial-partition-fails-searches.md)

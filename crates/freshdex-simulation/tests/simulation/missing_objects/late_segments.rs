@@ -434,6 +434,60 @@ fn known_issue_takeover_after_an_upgrade_waits_for_a_list_of_each_ancestor() {
     });
 }
 
+#[test]
+#[should_panic(expected = "was deleted")]
+fn known_issue_segment_at_a_marker_of_a_split_parent_is_deleted_after_an_upgrade() {
+    run_with_shards(1, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        let scenario = async {
+            fixture.split_index(2).await?;
+            sleep(10 * SECOND).await;
+            fixture.stop_nodes().await;
+            fixture.remove_ancestor_ends()?;
+            fixture.put_objects(late_segments.clone());
+            fixture.start_nodes();
+            sleep(150 * SECOND).await;
+            fixture.check_objects_are_stored(&late_segments)
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// A replay would end at that seal, without the writes of the segment.
+#[test]
+#[should_panic(expected = "known issue: a seal hides the loss of a replayed segment")]
+fn known_issue_owner_seals_a_lost_segment_at_an_outdated_marker() {
+    run_with_shards(1, 1, async |fixture| {
+        let late_segments = fixture.seal_without_last_segment().await?;
+        sleep(10 * SECOND).await;
+        fixture.stop_nodes().await;
+        let scenario = async {
+            fixture.remove_epoch_ends()?;
+            fixture.put_objects(late_segments.clone());
+            fixture.start_nodes();
+            fixture.workload.cluster.wait_until_green().await?;
+            fixture.remove_objects(&late_segments);
+            fixture.fail_over_without_epoch_ends(Objects::new()).await?;
+            (fixture.workload.history.lock()).remove_last_responses(FAILOVER_WRITE_COUNT);
+            let (mut has_seal, deadline) = (false, Instant::now() + 40 * SECOND);
+            while !has_seal && Instant::now() < deadline {
+                sleep(SECOND / 10).await;
+                let objects = fixture.list_shard_objects("wal/");
+                has_seal = late_segments.keys().any(|path| objects.contains_key(path));
+            }
+            fixture.stop_nodes().await;
+            let replay_epoch = fixture.remove_epoch_ends()?;
+            ensure!(
+                !has_seal || replay_epoch > 1,
+                "known issue: a seal hides the loss of a replayed segment"
+            );
+            Ok(())
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
 /// The second owner finds the remaining seals of the epoch, none of which is its end.
 #[test]
 fn aborted_put_needs_no_repair_after_a_restart() {
