@@ -1,6 +1,6 @@
 # A repeated change of a mapping returned before every node used it
 
-Found by the catalog tester and the history tester. Two clients sent the same `PUT _mapping`. The second got 200 at once, and its next row
+Found by the catalog audit and the history audit. Two clients sent the same `PUT _mapping`. The second got 200 at once, and its next row
 stayed out of the new field.
 
 **Cause.** The gateway acknowledged a change that its own definition had already, without the coordinator, which alone waits for the other

@@ -1,6 +1,6 @@
 # A value that was never written decided a new field's type
 
-**Found by** the catalog, clients and engine testers. After an update that got 404 with `price: 5`, or a script with `flag ? 0.25 : 0`, the field was a
+**Found by** the catalog, clients and engine audits. After an update that got 404 with `price: 5`, or a script with `flag ? 0.25 : 0`, the field was a
 `long`, and 9.99 was not above 9.5.
 
 **Cause.** Fields are mapped before a write is logged, and apply decides what an update writes. The gateway mapped the `doc`, the `upsert` and every branch.

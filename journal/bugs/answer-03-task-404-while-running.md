@@ -1,6 +1,6 @@
 # A task continued after it was reported as not running
 
-Found by the clients tester. During a pause of 1 s, `_tasks/{id}` was a 404 and `_cancel` succeeded. The task then deleted every row.
+Found by the clients audit. During a pause of 1 s, `_tasks/{id}` was a 404 and `_cancel` succeeded. The task then deleted every row.
 `GET /_tasks` could be a 404 too.
 
 **Cause.** Other nodes took "not a member" for "stopped", but a removed process returns with its id and its tasks.

@@ -1,6 +1,6 @@
 # A stopping node dropped a running change by query
 
-Found by the clients tester. The connection closed after 63 s, the official client repeated the request, and 1,600 prices were cut twice.
+Found by the clients audit. The connection closed after 63 s, the official client repeated the request, and 1,600 prices were cut twice.
 
 **Cause.** The node waited 60 s for its requests and exited. Nothing ended those that have no time limit.
 

@@ -1,6 +1,6 @@
 # A drain of another node ended a change by query with 404
 
-Found by the clients tester, with 400 of 3,000 rows deleted.
+Found by the clients audit, with 400 of 3,000 rows deleted.
 
 **Cause.** A drain did not wait for the node's snapshots. After changes, only 429 and 503 were turned into 500.
 

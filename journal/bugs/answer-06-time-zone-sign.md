@@ -1,6 +1,6 @@
 # `time_zone: "GMT+8"` was read as UTC-8
 
-The queries tester found it: a `date_histogram` counted rows for the wrong day, with status 200.
+The queries audit found it: a `date_histogram` counted rows for the wrong day, with status 200.
 
 **Cause.** jiff's `parse_time_zone` reads an unknown name as a POSIX rule, in which a positive offset is west of Greenwich.
 

@@ -1,6 +1,6 @@
 # An empty operand matched `false`, and an empty field name matched nothing
 
-The queries tester found that an empty `multi_match` returned every row with a false boolean. The clients tester then showed that
+The queries audit found that an empty `multi_match` returned every row with a false boolean. The clients audit then showed that
 `_delete_by_query` deleted rows for `term: {on_sale: ""}`, and all rows for `must_not` of a query on the field `""`. OpenSearch answers 400.
 
 **Cause.** Operands went through the coercion of documents, in which the empty string is false. An empty name counted as a field that is not

@@ -1,6 +1,6 @@
 # A delete with an external version did not create its templated index
 
-Found by the catalog tester and the clients tester. In a reordered feed, version 5 then revived a row that version 10 had deleted.
+Found by the catalog audit and the clients audit. In a reordered feed, version 5 then revived a row that version 10 had deleted.
 
 **Cause.** No delete counted as needing an index, although one with an external version stores that version.
 

@@ -1,6 +1,6 @@
 # An exclusion in a list of indexes was ignored
 
-Found by the catalog tester: `PUT /shop-*,-shop-2/_settings?ignore_unavailable=true` split `shop-2`.
+Found by the catalog audit: `PUT /shop-*,-shop-2/_settings?ignore_unavailable=true` split `shop-2`.
 
 **Cause.** `-shop-2` was taken for a missing index. Four places matched such lists, each with its own code.
 

@@ -1,6 +1,6 @@
 # `_update_by_query` did not map values that preceded `dynamic: true`
 
-**Found by** the catalog tester. After the change and an update by query, `match color: red` answered 200 without the row.
+**Found by** the catalog audit. After the change and an update by query, `match color: red` answered 200 without the row.
 
 **Cause.** The update sends the patch `{}`, and only a request's own members were checked for new fields.
 

@@ -1,6 +1,6 @@
 # `docvalue_fields` ignored `_id`
 
-The queries tester found it: with `stored_fields: _none_`, a hit had no id at all.
+The queries audit found it: with `stored_fields: _none_`, a hit had no id at all.
 
 **Cause.** Patterns were matched only against mapped fields.
 

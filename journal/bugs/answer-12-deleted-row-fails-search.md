@@ -1,6 +1,6 @@
 # A deleted row made `field_value_factor` fail a valid search
 
-The queries tester found it: after one delete, a search was a 400 that named the document `[]`.
+The queries audit found it: after one delete, a search was a 400 that named the document `[]`.
 
 **Cause.** The text scan computes score bounds before it checks liveness and filters. A flag suppressed errors there, but did not reach a
 `min_score` filter within the scorer. A live row that the query's filter excludes failed in the same way.

@@ -1,6 +1,6 @@
 # A `scaled_float` histogram disagreed with the range queries of its edges
 
-The queries tester found it: with `interval: 33.333`, the price 33.33 was in the first bucket, but matched `gte: 33.333`.
+The queries audit found it: with `interval: 33.333`, the price 33.33 was in the first bucket, but matched `gte: 33.333`.
 
 **Cause.** A query rounds a bound to the nearest scaled integer, and the histogram rounded its keys up.
 

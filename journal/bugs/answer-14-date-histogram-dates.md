@@ -1,6 +1,6 @@
 # `date_histogram` misread `missing` and `extended_bounds`
 
-The queries tester found that a numeric `missing` of an `epoch_second` field put rows in 1970. The core tester found bounds that were one
+The queries audit found that a numeric `missing` of an `epoch_second` field put rows in 1970. The core audit found bounds that were one
 day off under a `time_zone`.
 
 **Cause.** A separate parser read every number as milliseconds, guessed from the punctuation whether a text had an offset, and evaluated

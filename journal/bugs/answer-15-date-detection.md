@@ -1,6 +1,6 @@
 # `"42 "` was mapped as a date, and a date template with a `format` refused dates
 
-**Found by** the catalog tester.
+**Found by** the catalog audit.
 
 **Causes.** Date formats trim their input and the test for a number did not, so `epoch_millis` took `"42 "`. The detected format's `print_format` was
 inserted beside a template's own `format`, which the mapping parser refuses.

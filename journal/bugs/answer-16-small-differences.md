@@ -1,6 +1,6 @@
 # Eight unlisted differences from OpenSearch in searches
 
-The queries tester found seven, and the core tester the last: `1M` meant a minute; `bool_prefix` skipped numbers; an empty `phrase_prefix`
+The queries audit found seven, and the core audit the last: `1M` meant a minute; `bool_prefix` skipped numbers; an empty `phrase_prefix`
 matched every keyword; `include_lower` was ignored beside `gte`; `sort` in the URL replaced the body's; `_source` in the URL did not; a
 keyword range had no highlight; `minimum_should_match: -0%` required all clauses.
 

@@ -1,6 +1,6 @@
 # Pages of one `knn` query repeated and skipped rows
 
-The queries tester found it: 2 of 30 paged queries repeated a row after a merge. In a point in time, 5 of 200 queries later proved to change
+The queries audit found it: 2 of 30 paged queries repeated a row after a merge. In a point in time, 5 of 200 queries later proved to change
 during writes.
 
 **Cause.** Each page repeats the approximate search. The training that follows a merge changes which neighbors it misses: 36 of 200 results
@@ -29,7 +29,7 @@ request with `size` below `k` can be a first page, so that would remove approxim
 **Cost.** In a point in time, the first search of a clause takes one more round trip, and the cache up to about 0.6 MB. A clause that 1,000
 others or 50,000 rows have evicted is searched again.
 
-**Third fix.** The pages tester found that any new field emptied the cache, whose key had the schema version. A clause names its fields by id, so
+**Third fix.** The pages audit found that any new field emptied the cache, whose key had the schema version. A clause names its fields by id, so
 the key does not need it; the test of three nodes now adds a field.
 
 **Fourth fix.** A filter with an unrounded `now` differs on each page, and missed the cache. The key now has the rows that a filter on a date matches,

@@ -1,6 +1,6 @@
 # A repeated first scroll request skips the last page
 
-Found by the clients tester: of 15 rows in pages of 10, a client that lost the second response got 10 rows and an empty page. **Partly fixed.**
+Found by the clients audit: of 15 rows in pages of 10, a client that lost the second response got 10 rows and an empty page. **Partly fixed.**
 
 **Cause.** The first id always advances, for clients that never replace it.
 
@@ -14,7 +14,7 @@ exactly what an official client sends that repeats its request, so only one of t
 **Third fix.** A page that [could not be sent](new-scroll-lost-middle-page.md) ends its scroll.
 
 **What remains** is a loss without those signs: the lost response was the first of its connection, or the repetition uses an open one, as with several
-hosts or behind a pooling proxy. It also covers a longer scroll if the response of every later page is lost: the paging tester's `scan` returned 20 of 60 rows
+hosts or behind a pooling proxy. It also covers a longer scroll if the response of every later page is lost: the paging audit's `scan` returned 20 of 60 rows
 after two lost responses, as on `dd3df4c`. No fix is possible:
 
 | Client | Sends | Needs for the last page request |
@@ -29,7 +29,7 @@ OpenSearch serve it. A `User-Agent` does not separate them, because B can be a l
 |---|---|
 | Repeat the page, or fail, if the earlier connection has closed | A loop of `curl` commands closes every connection, and would never end or always fail |
 | Hold a row back, so that the second page is never the last | Clients that stop at a short page lose that row, and two lost responses skip it again |
-| Answer 409 to a `DELETE` with the id of the empty page, which `scan` of `opensearch-py` sends | It was merged and undone. The paging tester showed that B gets it without any fault if it clears with the last id. It also missed two lost responses, and covering those would have failed such a client at every length |
+| Answer 409 to a `DELETE` with the id of the empty page, which `scan` of `opensearch-py` sends | It was merged and undone. The paging audit showed that B gets it without any fault if it clears with the last id. It also missed two lost responses, and covering those would have failed such a client at every length |
 | Report a failed shard in the empty page | The helpers stop at an empty page before they read `_shards` |
 | Wait for TCP to acknowledge the response | A proxy or the client's kernel acknowledges what the program never reads |
 

@@ -1,6 +1,6 @@
 # A draining node reset a pipelining client within a response
 
-Found by the clients tester. The response to an applied bulk ended with `ECONNRESET`.
+Found by the clients audit. The response to an applied bulk ended with `ECONNRESET`.
 
 **Cause.** Closing a socket with unread input discards its unsent output. The input was consumed first only if the current request was unread.
 

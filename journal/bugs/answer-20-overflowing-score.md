@@ -1,6 +1,6 @@
 # An overflowing score made a scroll's second page a 500
 
-The limits tester found it with several boosts of 1e9.
+The limits audit found it with several boosts of 1e9.
 
 **Cause.** The score became infinite, `dis_max` subtracted it from itself, and no row follows a cursor of NaN.
 

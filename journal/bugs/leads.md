@@ -1,6 +1,6 @@
 # Leads from the tests of dd3df4c
 
-Testers had read these in the code or seen them once. A link leads to the entry that has the attempt and the fix.
+Audits had read these in the code or seen them once. A link leads to the entry that has the attempt and the fix.
 
 ## Possible loss or wrong answer
 

@@ -1,6 +1,6 @@
 # A `_source` filter hung apply, and blocked or killed a node in a get
 
-**Found by** the limits tester. One update with `_source_excludes=*secret*` on a 1 MB row stopped its index, also in every replay. A get of 990
+**Found by** the limits audit. One update with `_source_excludes=*secret*` on a 1 MB row stopped its index, also in every replay. A get of 990
 nested objects exceeded 3 GiB, and an `_mget` held an HTTP thread for 15 s.
 
 **Cause.** The filter built each value's whole path, and matched it and all of its ancestors again, also for each array element. Fetches had no budget.

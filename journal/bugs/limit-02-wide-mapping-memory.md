@@ -1,6 +1,6 @@
 # A wide mapping exhausts every node's memory at every start
 
-**Found by** the limits tester: one document with 499 strings on 256 shards, or an empty index with 1,000 vector fields of 16,000 dimensions,
+**Found by** the limits audit: one document with 499 strings on 256 shards, or an empty index with 1,000 vector fields of 16,000 dimensions,
 took nodes above 2 GiB, again after each restart.
 
 **Cause.** Each replica allocated tables for every mapped field: four page tables per text memtable, a dictionary, bounds and list blocks per

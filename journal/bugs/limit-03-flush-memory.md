@@ -1,6 +1,6 @@
 # A flush exhausts the memory at every start
 
-**Found by** the engine tester: price patches of 30,000 rows with one 26 KB keyword took a node above 512 MiB in the flush, and after each replay.
+**Found by** the engine audit: price patches of 30,000 rows with one 26 KB keyword took a node above 512 MiB in the flush, and after each replay.
 A 50 MB bulk of distinct words did the same to a node of 1 GiB.
 
 **Cause.** A flush collected the records of all changed rows, with their keywords, in one buffer, and buffered its whole output for a pack
@@ -16,7 +16,7 @@ Charging the keywords to the patch was rejected: it would refuse ordinary patche
 
 | | Before | After |
 |---|---|---|
-| The tester's patches | above 512 MiB | 102 MiB |
+| The audit's patches | above 512 MiB | 102 MiB |
 | Flush, heap bytes per distinct term | 169 | 27 |
 | Apply of a 600 KB value of one-letter words | 28.8 MB | 7.8 MB |
 

@@ -1,6 +1,6 @@
 # An index that does not fit in memory takes down a node's other indexes at every start
 
-**Found by** the engine tester and the limits tester. The quarantine noticed only two crashes within the same batch, and not those in an open, a flush, a merge, or a
+**Found by** the engine audit and the limits audit. The quarantine noticed only two crashes within the same batch, and not those in an open, a flush, a merge, or a
 replay that ends in a different batch each time.
 
 **Cause.** The kernel's kill runs no handler and looks like an operator's, so nothing recorded which index took the memory.

@@ -1,6 +1,6 @@
 # Alternating patches and scripts of a large row blocked apply for minutes
 
-**Found by** the limits and engine testers. A bulk alternated a patch within a 1 MB object with a script. All writes got 504 for over a minute.
+**Found by** the limits and engine audits. A bulk alternated a patch within a 1 MB object with a script. All writes got 504 for over a minute.
 
 **Cause.** A script ends the combined evaluation of a row's patches, so each patch parsed the object again. The amplification limit
 counted written bytes only, and nothing for a `noop`.

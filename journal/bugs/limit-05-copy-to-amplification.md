@@ -1,6 +1,6 @@
 # One document with many `copy_to` targets crashed every replica
 
-**Found by** the limits tester: 4,000,000 values for 31 fields exceeded 3 GiB in apply and in the replay, and left the index red.
+**Found by** the limits audit: 4,000,000 values for 31 fields exceeded 3 GiB in apply and in the replay, and left the index red.
 
 **Cause.** Only the text of a document was bounded. `copy_to`, multi-fields and a long `null_value` multiply it.
 

@@ -1,6 +1,6 @@
 # One search killed a node, because its response was built outside every budget
 
-**Found by** the limits tester and the queries tester. Long highlight tags, a long `format` in `docvalue_fields`, repeated
+**Found by** the limits audit and the queries audit. Long highlight tags, a long `format` in `docvalue_fields`, repeated
 sort keys, or long aggregation names in empty buckets each took a node above 3 GiB.
 
 **Cause.** Only the sources were reserved. The response grew without a bound, and was charged when it was complete, with the

@@ -1,6 +1,6 @@
 # The intermediate state of one search killed a node
 
-**Found by** the limits tester and the queries tester. Nested `terms` on 32 shards took a node above 3 GiB, and so did a
+**Found by** the limits audit and the queries audit. Nested `terms` on 32 shards took a node above 3 GiB, and so did a
 `multi_match` of 7 MB on 600 fields.
 
 **Cause.** The limit on buckets was per shard, and nothing added up shards or searches. Sort values and merged results had no
@@ -24,6 +24,6 @@ From cluster version 3 on, the nodes together send at most an eighth of that lim
 with the size and retains its snapshots. The gateway reserves that size and asks again, so such a node searches twice. The test is
 `gateway_receives_no_more_buckets_than_its_budget`.
 
-**Third fix.** The pages tester found that such a search then got 429 on an idle cluster: its local shards and its remote results had separate
+**Third fix.** The pages audit found that such a search then got 429 on an idle cluster: its local shards and its remote results had separate
 quotas, each below the limit. A large reply is now reserved after the local search, and the merge answers 400 for the sum. The second search of
 another node thus starts later. The test is `local_and_remote_buckets_of_a_search_share_one_memory_limit`.

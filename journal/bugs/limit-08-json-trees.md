@@ -1,6 +1,6 @@
 # The JSON trees of `pretty`, `filter_path` and request bodies killed a node
 
-**Found by** the limits tester. `pretty` on a response of 86 MB took a node above 3 GiB, and 12 searches of 8 MB took it above 2.5 GiB.
+**Found by** the limits audit. `pretty` on a response of 86 MB took a node above 3 GiB, and 12 searches of 8 MB took it above 2.5 GiB.
 
 **Cause.** Both became a `JsonValue` tree, of up to 64 times the size of the text, outside all budgets.
 

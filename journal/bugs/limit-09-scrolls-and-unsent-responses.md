@@ -1,6 +1,6 @@
 # Open scrolls, their pages and other unsent responses were outside the budgets
 
-**Found by** the limits tester. 78 open scrolls with large `terms` clauses took a node above 3 GiB. So did unread pages that
+**Found by** the limits audit. 78 open scrolls with large `terms` clauses took a node above 3 GiB. So did unread pages that
 another node had forwarded, or that `filter_path` had copied. The docs admitted the same for write responses and export pages.
 
 **Cause.** Only the number of scrolls was limited. Dispatch reserved only the responses of gets and searches, and a page lost its

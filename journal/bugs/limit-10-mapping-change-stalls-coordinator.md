@@ -1,6 +1,6 @@
 # Adding thousands of fields caused elections
 
-**Found by** the catalog tester. The limits tester found it too, with one `PUT _mapping` for 60 indexes.
+**Found by** the catalog audit. The limits audit found it too, with one `PUT _mapping` for 60 indexes.
 
 **Cause.** The coordinator merged mappings on its control loop, in a time that was quadratic in the field count. The control threads also encoded and decoded the
 catalog, for the store and for each peer, and it shared a connection with the heartbeats.
@@ -14,7 +14,7 @@ catalog, for the store and for each peer, and it shared a connection with the he
 
 **Cost.** A large change takes one more round trip, and a node has two more threads.
 
-**Regressions of the first version,** found by the election tester. Each has a test in `catalog_progress.rs` that failed before.
+**Regressions of the first version,** found by the election audit. Each has a test in `catalog_progress.rs` that failed before.
 
 | Effect | Fix |
 |---|---|

@@ -1,6 +1,6 @@
 # Highlighting ignored `timeout`, and blocked other clients
 
-**Found by** the limits tester and the queries tester. A phrase of 1,000 tokens on a text of 1 MB answered after 25 s despite
+**Found by** the limits audit and the queries audit. A phrase of 1,000 tokens on a text of 1 MB answered after 25 s despite
 `timeout=1s`, and the readiness check waited as long. With more hits, bulks waited instead.
 
 **Cause.** The response was written after the timeout's scope, and its cost was estimated as that of a copy. So it ran on the HTTP

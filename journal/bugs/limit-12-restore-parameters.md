@@ -1,6 +1,6 @@
 # A `write` key bypassed the mapping with the parameters of a restore
 
-**Found by** the clients tester. `restore_unchecked` stored a row that a strict mapping refuses, and `restore_oversized` lifts the size limit.
+**Found by** the clients audit. `restore_unchecked` stored a row that a strict mapping refuses, and `restore_oversized` lifts the size limit.
 
 **Cause.** The parameters needed no role beyond that of `_bulk`.
 

@@ -1,6 +1,6 @@
 # Waits kept their connection slots after the client had gone
 
-Found by the limits tester. 100 abandoned health requests with a long `timeout` left a node with `--max-connections 100` unreachable.
+Found by the limits audit. 100 abandoned health requests with a long `timeout` left a node with `--max-connections 100` unreachable.
 
 **Cause.** Nothing read a connection while its request ran.
 

@@ -1,6 +1,6 @@
 # A replacement of a large row kept the text index entries of its last patch
 
-**Found by** the catalog, clients, queries, history and operator testers. A row with over 2 KiB of text got a patch of its title and then
+**Found by** the catalog, clients, queries, history and operator audits. A row with over 2 KiB of text got a patch of its title and then
 its first document again. `_source` was right, but the row matched the patch's words and not its own, permanently.
 
 **Cause.** The patch went into the row's delta and the text index. The replacement chose the text fields to index by comparing the new

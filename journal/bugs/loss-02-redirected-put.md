@@ -1,6 +1,6 @@
 # A redirected PUT counted as stored
 
-**Found by** the protocol tester. A proxy answered every request with `303 See Other` for one second. All 100 writes of that second got 200, and were gone after a restart, with green health.
+**Found by** the protocol audit. A proxy answered every request with `303 See Other` for one second. All 100 writes of that second got 200, and were gone after a restart, with green health.
 
 **Cause.** Both HTTP clients followed redirects. After a 303, reqwest repeats a PUT as a GET, and `object_store` takes any 2xx response with an ETag for a stored object.
 Reading its code showed the same mistake without a redirect: it ignores the body of a PUT's response, and parses any XML or HTML document as an empty listing. Recovery takes an empty listing for an empty log.

@@ -1,6 +1,6 @@
 # A fold removed a keyword from the source after `ignore_above` was raised
 
-**Found by** the engine tester. A patch put a keyword above `ignore_above` into a large row's delta. After the limit was raised, the next
+**Found by** the engine audit. A patch put a keyword above `ignore_above` into a large row's delta. After the limit was raised, the next
 fold or row move removed the member from `_source`.
 
 **Cause.** A group omits a member that its mirror field reproduces. The fold decided that with the current schema, but the column had been

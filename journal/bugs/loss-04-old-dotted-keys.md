@@ -1,6 +1,6 @@
 # A dotted key from before its mapping replaced a newer value, or kept matching
 
-**Found by** the catalog tester. A row had `"size.width": 10` and the newer `{"size": {"width": 20}}`. After `size.width` was mapped, a
+**Found by** the catalog audit. A row had `"size.width": 10` and the newer `{"size": {"width": 20}}`. After `size.width` was mapped, a
 patch of another member left only 10. A patch of the three-level `offer.price.amount` left the old value beside the new one.
 
 **Cause.** The rewrite of a row for a newer schema merged each dotted key over its object, and nested only the first dot of top-level keys.

@@ -1,6 +1,6 @@
 # A script that assigned `ctx._source` erased the row's values
 
-**Found by** the clients tester and the engine tester. `def old = ctx._source; ctx._source = params.doc; ctx._source.created = old.created` stored `null`.
+**Found by** the clients audit and the engine audit. `def old = ctx._source; ctx._source = params.doc; ctx._source.created = old.created` stored `null`.
 
 **Cause.** `ctx._source` was one lazily read object, and the assignment was `clear()` and `putAll()` on it. Java replaces a reference.
 

@@ -1,6 +1,6 @@
 # A committed write was repeated or refused once its index was deleted
 
-Found by the history tester. A gateway was cut off with `stock -= 1` in flight. Meanwhile the row was copied to a new index, the alias
+Found by the history audit. A gateway was cut off with `stock -= 1` in flight. Meanwhile the row was copied to a new index, the alias
 was swapped and the old index deleted. The gateway then applied the script again in the new index. Without an alias it answered 404 or 503
 for rows that a search had returned.
 

@@ -1,6 +1,6 @@
 # A bulk refused an item and applied a later one of the same key
 
-**Found by** the clients tester. Once a batch had returned 16 MiB of sources, its further updates with `_source` got 429, but a later delete
+**Found by** the clients audit. Once a batch had returned 16 MiB of sources, its further updates with `_source` got 429, but a later delete
 of the same row was applied. The client's retry revived the row.
 
 **Cause.** That limit was checked only for operations with a script or a returned source.

@@ -1,6 +1,6 @@
 # An alias swap committed a bulk's items for one index as two batches
 
-Found by the catalog tester. A bulk indexed a key through `shop` and deleted it in `shop-2`, while the alias moved to `shop-2`. The key remained.
+Found by the catalog audit. A bulk indexed a key through `shop` and deleted it in `shop-2`, while the alias moved to `shop-2`. The key remained.
 
 **Cause.** The batch for `shop-2` committed while the alias's batch waited for a new field. That one was then parsed again, now for `shop-2`.
 

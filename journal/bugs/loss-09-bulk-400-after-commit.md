@@ -1,6 +1,6 @@
 # A bulk got 400 after its items for another index had committed
 
-Found by the clients tester and the history tester, with a malformed update of an index that a template had yet to create.
+Found by the clients audit and the history audit, with a malformed update of an index that a template had yet to create.
 
 **Cause.** The sources of a missing index were not parsed. The second parse found the error, and returned it for the whole request.
 
@@ -9,7 +9,7 @@ Found by the clients tester and the history tester, with a malformed update of a
 a syntax error until the mapping changes, and a swap can raise the count of indexes.
 
 The same mistake elsewhere: deleting several indexes, and changing their settings, could get 503 or 400 after changing some. The deletion
-is now one change of the catalog. The operator tester showed the other with the limit on replicas, which is now checked for all
+is now one change of the catalog. The operator audit showed the other with the limit on replicas, which is now checked for all
 indexes first. A settings change that still fails later gets 504, or 500 if repeating it cannot help.
 
 **Tests.** `malformed_update_of_a_missing_index_fails_the_bulk_before_any_effect`, `update_that_is_found_malformed_after_a_commit_fails_alone`,

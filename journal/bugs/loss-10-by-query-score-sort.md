@@ -1,6 +1,6 @@
 # A change by query ignored `sort: _score`, and deleted other rows
 
-Found by the clients tester: with `max_docs: 3`, the first three rows were deleted instead of the three best matches.
+Found by the clients audit: with `max_docs: 3`, the first three rows were deleted instead of the three best matches.
 
 **Cause.** The search parser turns a lone `_score` key into an empty sort, which the change took for "any order".
 

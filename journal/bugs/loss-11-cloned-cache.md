@@ -1,6 +1,6 @@
 # A node on a cloned cache disk became a second coordinator
 
-**Found by** the protocol tester and the history tester: in a partition, the old coordinator answered stale reads for up to 10 s.
+**Found by** the protocol audit and the history audit: in a partition, the old coordinator answered stale reads for up to 10 s.
 
 **Cause.** A process may claim the lease at once in place of a voter that held the lock of its cache directory, because that one has ended. The directory was
 recognized by its inode number, which a clone keeps. The clone's node took a running voter for its predecessor.

@@ -1,6 +1,6 @@
 # A stopped or jumping clock caused stale reads on any node
 
-**Found by** the simulation, whose clock jump was then weakened so that it no longer moved the lease clock (TEST-1). The protocol tester reproduced it on real
+**Found by** the simulation, whose clock jump was then weakened so that it no longer moved the lease clock (TEST-1). The protocol audit reproduced it on real
 processes: a gateway whose clock stood still during pauses of 0.2 s answered 11 to 43 stale GETs in about 25,000.
 
 **Cause.** A gateway used a publication until it expired on its own clock, and a coordinator its last one until its lease ended on its own.

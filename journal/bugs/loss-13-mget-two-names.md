@@ -1,6 +1,6 @@
 # `_mget` saw half a batch through an alias and its index's name
 
-Found by the history tester, in about 1% of the responses under concurrent bulks.
+Found by the history audit, in about 1% of the responses under concurrent bulks.
 
 **Cause.** Entries were grouped by the name as written, and each group had its own timestamp.
 

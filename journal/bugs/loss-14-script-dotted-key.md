@@ -1,6 +1,6 @@
 # A script could write a dotted key, but not read or remove it
 
-**Found by** the clients tester. Three increments of `ctx._source['stats.views']` from 5 gave 1, and `remove('user.email')` removed nothing.
+**Found by** the clients audit. Three increments of `ctx._source['stats.views']` from 5 gave 1, and `remove('user.email')` removed nothing.
 
 **Cause.** A row stores a dotted key of a mapped object nested, and the interpreter looked up only the literal key.
 

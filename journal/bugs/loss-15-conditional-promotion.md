@@ -1,6 +1,6 @@
 # A script's `? :` did not promote its branches
 
-**Found by** the clients tester and the engine tester. `cents * (is_regular ? 1 : 0.9) / 100` stored 19 where OpenSearch 3.5 stores 19.99.
+**Found by** the clients audit and the engine audit. `cents * (is_regular ? 1 : 0.9) / 100` stored 19 where OpenSearch 3.5 stores 19.99.
 
 **Cause.** The compiler had no static types, so each branch kept its own.
 

@@ -1,6 +1,6 @@
 # Queries read altered cache bytes, and changes by query and exports made them permanent
 
-**Found by** the engine tester, who extended a documented issue. After one flipped bit in one node's cache file, `_update_by_query` stored 37.5 instead of 77.5 on all replicas, and an export had it too.
+**Found by** the engine audit, which extended a documented issue. After one flipped bit in one node's cache file, `_update_by_query` stored 37.5 instead of 77.5 on all replicas, and an export had it too.
 After a flipped bit in a posting, `_delete_by_query` deleted a row that did not match.
 
 **Cause.** Queries read mapped files and verified nothing. A change by query turns a query's answer into a write.

@@ -1,6 +1,6 @@
 # WAL segments that were put back in ascending order were lost
 
-**Found by** an earlier review, documented as a known issue, and reproduced by the protocol tester. All segments of a log were removed, and put back oldest first. 1 of 31 acknowledged rows remained, with green health.
+**Found by** an earlier review, documented as a known issue, and reproduced by the protocol audit. All segments of a log were removed, and put back oldest first. 1 of 31 acknowledged rows remained, with green health.
 
 **Cause.** A shard sealed its log as soon as nothing proved a further loss. A log that is partly back has exactly the objects that an earlier crash would have left, so no rule on the objects and no delay can tell the two apart.
 Garbage collection then deleted the segments that had returned after the seal.
@@ -30,6 +30,6 @@ The first owner now stores a second object, `created`, and the 2,500 seeds pass 
 
 **Tests.** `segments_that_are_put_back_in_ascending_order_are_all_replayed` and `segments_that_are_put_back_after_the_seal_are_kept_and_reported` failed before the fix.
 The tests that put back a whole log or directory now also require that the shard stays red, and then delete the marker.
-`known8_restore_order.py` does not delete the marker, so it ends with a red shard instead of 31 rows.
+The original reproduction does not delete the marker, so it ends with a red shard instead of 31 rows.
 
 **Cost.** One more step in such a repair, one PUT when a shard is created, and an optional member of the manifest, which earlier builds ignore.

@@ -1,6 +1,6 @@
 # The owner of an idle shard neither repaired nor reported a lost table file
 
-**Found by** the protocol tester and the operator tester. A table file that was deleted from the store over a minute after the last write stayed absent under green health, until the last copy went with a cache.
+**Found by** the protocol audit and the operator audit. A table file that was deleted from the store over a minute after the last write stayed absent under green health, until the last copy went with a cache.
 
 **Cause.** The repair is part of garbage collection, which ran only after a commit or a job, and once more 60 s later.
 

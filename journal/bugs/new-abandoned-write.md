@@ -1,6 +1,6 @@
 # A write that its client had abandoned replaced that client's later writes
 
-Suspected by the reviewer, and shown by a clients tester. A client timed out on a paused or cut-off node, repeated its write elsewhere, and
+Suspected by the code review, and shown by a clients audit. A client timed out on a paused or cut-off node, repeated its write elsewhere, and
 deleted the row. The first attempt then revived it.
 
 **Causes.** The gateway dropped queued writes whose caller had gone, but the HTTP layer never noticed a disconnect. The refusal after a pause

@@ -13,7 +13,7 @@ A fenced owner dropped its uploads while its successor wrote the seals, and ever
 2. A kill or the network can still close the connection. A replaced seal therefore makes the shard red only if a later segment shows that it was durable, if no seal of the epoch remains, or if the store dates it over 5 s after one (`repair.rs`).
    Otherwise the segment is logged, and kept forever in the seal's place. Its content alone cannot decide this: a last segment looks the same whether or not it was acknowledged.
 
-**Regression.** At first, segments over all seals also counted as aborted. The logs tester put back 8 acknowledged segments that had been in flight together, and health stayed green.
+**Regression.** At first, segments over all seals also counted as aborted. The logs audit put back 8 acknowledged segments that had been in flight together, and health stayed green.
 `concurrent_segments_that_are_put_back_over_all_seals_are_reported` failed in 4 of 4 seeds. If MinIO's race replaces an epoch's only seal, the shard is therefore still red.
 
 **Limit.** Such a store still violates the assumption of atomic conditions. If a connection breaks during the race, an aborted seal could overwrite a segment, or an aborted manifest a claim. Neither was seen.

@@ -1,6 +1,6 @@
 # After any added field, the next patch of each large row rewrote all of it
 
-**Found by** a tester, as a lead from reading. A price patch of a 4 MiB row wrote its large group again, so a bulk of them could get 429.
+**Found by** an audit, as a lead from reading. A price patch of a 4 MiB row wrote its large group again, so a bulk of them could get 429.
 
 **Cause.** Every older row with a delta counted as having a value for the added field.
 

@@ -1,6 +1,6 @@
 # A flipped row id in a file of vectors made a change by query delete another row
 
-**Found by** the store tester. An exact `knn_score` with `max_docs` read a cache file that had no copy in memory.
+**Found by** the store audit. An exact `knn_score` with `max_docs` read a cache file that had no copy in memory.
 
 **Cause.** A payload's checksum omits its row id, and the verification of whole files skipped files of payloads.
 

@@ -1,6 +1,6 @@
 # After an upgrade, a returned segment at a split parent's seal marker is deleted (open)
 
-**Found by** the markers tester. An upgraded owner marked a seal and split the index. A `dd3df4c` node claimed the children, the lost segment was put back, and the next upgraded owner deleted it with green health.
+**Found by** the markers audit. An upgraded owner marked a seal and split the index. A `dd3df4c` node claimed the children, the lost segment was put back, and the next upgraded owner deleted it with green health.
 
 **Cause.** `list_terminal_ends` ignores markers, and records an end behind that segment.
 

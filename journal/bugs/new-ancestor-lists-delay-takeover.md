@@ -1,6 +1,6 @@
 # The first takeover after an upgrade lists each ancestor's log while writes wait (open)
 
-**Found by** the epochs tester, as a regression of [restoring the ancestors' ends](new-split-parent-segment-deleted.md). With LISTs of 3 s and three earlier splits, the longest write took 9.4-12.5 s instead of 6.5 s,
+**Found by** the epochs audit, as a regression of [restoring the ancestors' ends](new-split-parent-segment-deleted.md). With LISTs of 3 s and three earlier splits, the longest write took 9.4-12.5 s instead of 6.5 s,
 and got 503 in 2 of 5 runs.
 
 **Cause.** `restore_ancestor_ends` sends its LISTs one after another, before the owner's first write.

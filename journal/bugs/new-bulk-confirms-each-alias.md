@@ -1,6 +1,6 @@
 # On a single node, a bulk waited for one store GET per alias
 
-**Found by** the election tester, as an unreleased regression: 500 items through 500 aliases took 12 s.
+**Found by** the election audit, as an unreleased regression: 500 items through 500 aliases took 12 s.
 
 **Cause.** Each alias or missing name was resolved from a cluster state that was confirmed for it alone.
 

@@ -1,6 +1,6 @@
 # A bulk item is parsed with a field that a later item adds
 
-**Found by** the scripts tester's fuzzer. 13 of 909 random bulks differed from the same items as single requests, for example with a 400 instead of a 404 or 201.
+**Found by** the scripts audit's fuzzer. 13 of 909 random bulks differed from the same items as single requests, for example with a 400 instead of a 404 or 201.
 
 **Cause.** All new fields of a bulk are mapped first, and the whole bulk is then parsed again.
 
@@ -17,7 +17,7 @@ its row is read, and the dry runs before and after the change are compared. If t
 A script beyond the limits of the dry run is [refused too](new-script-comparison-has-gaps.md). The first attempt left the refused operation in the batch, which the test caught:
 `script_is_refused_only_if_the_object_of_a_later_item_changes_its_result`.
 
-**Regression.** The fields tester found that a scripted upsert that is a `noop` alone created its row if its bulk added any field. Its input was then sent without nesting its dotted keys, so apply ran
+**Regression.** The fields audit found that a scripted upsert that is a `noop` alone created its row if its bulk added any field. Its input was then sent without nesting its dotted keys, so apply ran
 the script on another input than the dry run. It is now nested (`discarded_upsert_has_nested_keys_in_a_bulk_that_adds_a_field`).
 
 **Cost.** A request that adds fields keeps a copy of the schema and the results of its scripted upserts until it ends; not measured.

@@ -1,6 +1,6 @@
 # Over a slow peer link, a large bulk was aborted at every attempt
 
-Found by a core tester, with 90 MiB over links of 10 MB/s.
+Found by a core audit, with 90 MiB over links of 10 MB/s.
 
 **Cause.** A participant asked the others about the batch after 1 s, and one whose prepare was still in transit refused it. The gateway
 could also resend an aborted request before the queue's timeout saw it, without end.

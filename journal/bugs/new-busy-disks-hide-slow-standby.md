@@ -1,6 +1,6 @@
 # Busy disks on the other nodes hid a standby's slow disk
 
-**Found by** the nodes tester, as a regression of [the rule for equally slow disks](new-shared-slow-disks.md). A standby whose disk was 100 times slower than the others' had no diagnosis, and kept causing 429s.
+**Found by** the nodes audit, as a regression of [the rule for equally slow disks](new-shared-slow-disks.md). A standby whose disk was 100 times slower than the others' had no diagnosis, and kept causing 429s.
 
 **Cause.** The peer's probe was cut off after 0.25 s, and that timeout counted as a disk as slow as the standby's.
 

@@ -1,6 +1,6 @@
 # A change by query ignored the order of `sort: _doc`
 
-Found by the requests tester: with `max_docs=3` and descending order, rows 0, 1 and 2 were deleted instead of 9, 8 and 7.
+Found by the requests audit: with `max_docs=3` and descending order, rows 0, 1 and 2 were deleted instead of 9, 8 and 7.
 
 **Cause.** Any object with the key `_doc` selected the unordered scan.
 

@@ -1,6 +1,6 @@
 # A scripted `_update_by_query` erased an old dotted key
 
-**Found by** the clients tester. On `{"size.width": 5}`, stored before `dynamic` became `true`, `ctx._source.size = null` erased the key, which `_update` keeps. One level deeper, the request got 400.
+**Found by** the clients audit. On `{"size.width": 5}`, stored before `dynamic` became `true`, `ctx._source.size = null` erased the key, which `_update` keeps. One level deeper, the request got 400.
 
 **Cause.** The script ran with the snapshot's schema, in which `size` is no object, so its effect was a patch. The batch then mapped `size.width`, and with that schema the patch replaced the key.
 

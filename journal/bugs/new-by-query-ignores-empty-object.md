@@ -1,6 +1,6 @@
 # An update by query ignores an empty object for a dotted key of an unmapped object (open)
 
-**Found by** the spellings tester. A row `{"box": {"size": {"width": 1}}}` precedes `dynamic: true`. `_update_by_query` with `ctx._source['box.size'] = [:]` succeeds and leaves the row unchanged.
+**Found by** the spellings audit. A row `{"box": {"size": {"width": 1}}}` precedes `dynamic: true`. `_update_by_query` with `ctx._source['box.size'] = [:]` succeeds and leaves the row unchanged.
 `_update` stores the empty object, and so does `dd3df4c`, beside the old value.
 
 **Cause.** Not traced. Probably the second run's patch nests the key, and a patch merges objects.

@@ -1,6 +1,6 @@
 # A scripted `_update_by_query` mishandled rows with unmapped dotted keys
 
-**Found by** the scripts tester, in the fix of `new-by-query-erases-dotted-key.md`. The last three are regressions of that fix.
+**Found by** the scripts audit, in the fix of `new-by-query-erases-dotted-key.md`. The last three are regressions of that fix.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An update by query silently left a member unmapped
 
-**Found by** the apply tester. With prices of 10 and 9.99 in one array, or at the limit of fields, it returned 200 and queries missed the row.
+**Found by** the apply audit. With prices of 10 and 9.99 in one array, or at the limit of fields, it returned 200 and queries missed the row.
 
 **Cause.** Any error discarded the whole top-level member.
 

@@ -1,6 +1,6 @@
 # A write with a new field waited for a whole store outage
 
-**Found by** the history tester, also on `dd3df4c`. Such writes had no response for 70 s in an outage of that length, and for up to 108 s on a red index. Changes of mappings and the creation and deletion of indexes had none either.
+**Found by** the history audit, also on `dd3df4c`. Such writes had no response for 70 s in an outage of that length, and for up to 108 s on a red index. Changes of mappings and the creation and deletion of indexes had none either.
 
 **Cause.** The coordinator replies once the change is visible, which needs the store, and the gateway checked the time only between attempts. Writes also waited in turn for the queue of new fields, and started again after another's request had failed.
 

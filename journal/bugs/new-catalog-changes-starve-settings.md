@@ -1,6 +1,6 @@
 # Changes of aliases or fields starved a change of settings
 
-**Found by** the election tester. Beside 20 new aliases a second, `PUT _settings` got 429 after 15 s, as on dd3df4c.
+**Found by** the election audit. Beside 20 new aliases a second, `PUT _settings` got 429 after 15 s, as on dd3df4c.
 
 **Cause.** The change was a compare-and-swap of the whole definition, and each attempt took a commit.
 

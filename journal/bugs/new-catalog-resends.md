@@ -1,6 +1,6 @@
 # Copies of a large catalog saturated the coordinator's links
 
-**Found by** the core tester: with peer links of 5 MB/s, creating 35 to 40 indexes of 900 fields made the cluster red, and it stayed red.
+**Found by** the core audit: with peer links of 5 MB/s, creating 35 to 40 indexes of 900 fields made the cluster red, and it stayed red.
 
 **Cause.** Every revision sent the whole state with all mappings to each node, and each report of an older revision queued another copy. The copies delayed heartbeats,
 and each resulting removal was another revision.

@@ -1,6 +1,6 @@
 # A valid update got a version conflict when its row changed before a new field (partly open)
 
-**Found by** two testers, with concurrent bulks under `dynamic: true`. Clients repeat a 429, but drop or ignore a version conflict.
+**Found by** two audits, with concurrent bulks under `dynamic: true`. Clients repeat a 429, but drop or ignore a version conflict.
 
 | Trigger | Items with 409 before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Concurrent staged writes delayed each other without a timeout
 
-Found by the bulks tester, as two regressions of [staging](new-bulk-never-commits-slow-link.md). Twelve bulks of 5 MB over a link of 1.5 MB/s all took 36-38 s.
+Found by the bulks audit, as two regressions of [staging](new-bulk-never-commits-slow-link.md). Twelve bulks of 5 MB over a link of 1.5 MB/s all took 36-38 s.
 With the store and one owner paused, 40 staged bulks got their 503 after 21-50 s.
 
 **Cause.** Each chunk took one of two permits per owner, without a deadline, so uploads alternated. After a failed upload the write timeout started again.

@@ -1,6 +1,6 @@
 # Conditional scripts on large rows give a later item of their bulk 429
 
-**Found by** the writes tester. It is a regression of reading the row for every script with an `if`, which replaced permanent 400s.
+**Found by** the writes audit. It is a regression of reading the row for every script with an `if`, which replaced permanent 400s.
 
 **Cause.** Those rows use up the 100 MiB that a bulk may read, so a later script that adds a field is not evaluated.
 

@@ -1,6 +1,6 @@
 # Twelve statements of the manual contradicted others
 
-**Found by** the reviewer who listed the promises. **Cause.** Changes updated one page and not another.
+**Found by** the code review who listed the promises. **Cause.** Changes updated one page and not another.
 
 | Subject | Resolution |
 |---|---|

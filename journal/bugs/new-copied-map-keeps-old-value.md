@@ -1,6 +1,6 @@
 # A dotted assignment was lost when the script then copied its map
 
-**Found by** the scripts tester; a regression of `new-dotted-key-alters-shared-object.md`. After `ctx._source['size.width'] = 5`, a copy of the source through `putAll` stored both 5 and the old value.
+**Found by** the scripts audit; a regression of `new-dotted-key-alters-shared-object.md`. After `ctx._source['size.width'] = 5`, a copy of the source through `putAll` stored both 5 and the old value.
 
 **Cause.** The copy inherited only the removals of dotted keys.
 

@@ -1,6 +1,6 @@
 # A template's first `copy_to` was refused for some targets
 
-The scripts tester found it. A document got 400 although its top-level target was mapped with the template, if the `copy_to` was within `properties`,
+The scripts audit found it. A document got 400 although its top-level target was mapped with the template, if the `copy_to` was within `properties`,
 if the target was unindexed and had a `keyword` multi-field, or if it was named with `{name}`.
 
 **Cause.** The reservation of targets read only a template's outermost `copy_to`, with its placeholders, and ignored the target's multi-fields.

@@ -1,6 +1,6 @@
 # A new `copy_to` target indexed its document's 9.99 as 9
 
-**Found by** the pages tester, as an unreleased regression, with `{"list_price": 10, "sale_price": 9.99}` and a template that copies both to an unmapped field.
+**Found by** the pages audit, as an unreleased regression, with `{"list_price": 10, "sale_price": 9.99}` and a template that copies both to an unmapped field.
 
 **Cause.** Only the first copied value was visited, and it mapped a `long`.
 

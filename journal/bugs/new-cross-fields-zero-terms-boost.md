@@ -1,6 +1,6 @@
 # `cross_fields` with `zero_terms_query: all` ignored the field's boost
 
-**Found by** a comparison with OpenSearch 3.5, with the apps tester's generator of text queries. With `fields: ["title^3"]`, a text without tokens scored 1 instead of 3, so `min_score: 2` dropped every hit.
+**Found by** a comparison with OpenSearch 3.5, with the apps audit's generator of text queries. With `fields: ["title^3"]`, a text without tokens scored 1 instead of 3, so `min_score: 2` dropped every hit.
 
 **Cause.** Only the clauses of the tokens carried the boosts.
 

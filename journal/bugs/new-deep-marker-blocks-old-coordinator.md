@@ -1,6 +1,6 @@
 # A deep stored-only field blocked new fields during an upgrade
 
-**Found by** the admin tester. Under a `dd3df4c` coordinator, an index that a new node had created from a template with an `ip` at depth 20 refused every new field.
+**Found by** the admin audit. Under a `dd3df4c` coordinator, an index that a new node had created from a template with an `ip` at depth 20 refused every new field.
 
 **Cause.** Only this release exempts the [marker](new-stored-only-fields.md) from the limits of a path.
 

@@ -1,6 +1,6 @@
 # A delayed first scroll id skipped a later page
 
-**Found by** the owners tester. A partial partition held a forwarded request, whose client repeated it through a relay. The request arrived
+**Found by** the owners audit. A partial partition held a forwarded request, whose client repeated it through a relay. The request arrived
 three pages later and moved the scroll: 90 of 100 rows, without an error.
 
 **Cause.** Request ids were random, so the scroll recognized duplicates, but not their order.

@@ -1,6 +1,6 @@
 # `docvalue_fields` returns the value of a field that its row has not entered
 
-**Found by** the applications tester. A row that precedes an added field matches no query on it, but `docvalue_fields` returns its stored value. OpenSearch returns none.
+**Found by** the applications audit. A row that precedes an added field matches no query on it, but `docvalue_fields` returns its stored value. OpenSearch returns none.
 
 **Cause.** The gateway derives these values from `_source`, with the current mapping.
 

@@ -1,6 +1,6 @@
 # Documents at the limits of size and depth failed
 
-**Found by** the clients and operator testers. `_bulk` refused a row of exactly 8 MiB that `_doc` took, and a row with a member of 1,000 levels failed each
+**Found by** the clients and operator audits. `_bulk` refused a row of exactly 8 MiB that `_doc` took, and a row with a member of 1,000 levels failed each
 highlighted search that hit it, and an `_mget` with differing filters.
 
 **Causes.** The bulk parser counted the line break. A write limits the depth of each member, and those reads applied the same limit to the whole source.

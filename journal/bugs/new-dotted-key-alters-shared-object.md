@@ -1,6 +1,6 @@
 # A script's dotted key also changed another member with the same object
 
-**Found by** the clients tester. `ctx._source.previous = ctx._source.shipping; ctx._source['shipping.city'] = 'Ulm'` got 200 and changed `previous.city` too. Removals and objects of `params` did the same. `dd3df4c` was right.
+**Found by** the clients audit. `ctx._source.previous = ctx._source.shipping; ctx._source['shipping.city'] = 'Ulm'` got 200 and changed `previous.city` too. Removals and objects of `params` did the same. `dd3df4c` was right.
 
 **Cause.** The fix of LOSS-14 nested a dotted key by changing a map of the heap in place, which the script may have stored at several paths.
 

@@ -1,6 +1,6 @@
 # An old dotted key within an array outlived a patch
 
-**Found by** the apply tester. After a patch of `offers.price.currency`, the old value under an element's key `price.currency` still matched.
+**Found by** the apply audit. After a patch of `offers.price.currency`, the old value under an element's key `price.currency` still matched.
 
 **Cause.** Old dotted keys were handled only outside of arrays.
 

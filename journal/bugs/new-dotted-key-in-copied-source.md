@@ -1,6 +1,6 @@
 # Dotted keys lost values in copies of the source and across spellings
 
-**Found by** the updates tester, in four scripts. `copy` is a new map after `copy.putAll(ctx._source)`.
+**Found by** the updates audit, in four scripts. `copy` is a new map after `copy.putAll(ctx._source)`.
 
 | Script | Result | Cause | Fix |
 |---|---|---|---|
@@ -13,4 +13,4 @@
 `earlier_copy_restores_a_removed_dotted_key`, `dotted_key_of_a_copy_addresses_the_stored_value`, `increments_through_two_dotted_spellings_conflict`
 and `dotted_key_sees_a_descendant_of_an_assigned_object`.
 
-**Cost.** Part of semantics version 3. A dotted key of a copy now gets the same 400s as one of the source. No tester has tried these fixes.
+**Cost.** Part of semantics version 3. A dotted key of a copy now gets the same 400s as one of the source. No audit has tried these fixes.

@@ -1,6 +1,6 @@
 # `putAll` and comparisons of maps missed dotted keys (`size` is open)
 
-**Found by** the tester of copied sources. The row was sent as `{"size.width": 7}`, and `copy` is a new map after `copy.putAll(ctx._source)`.
+**Found by** the audit of copied sources. The row was sent as `{"size.width": 7}`, and `copy` is a new map after `copy.putAll(ctx._source)`.
 
 | Script | Result | Cause | Fix |
 |---|---|---|---|

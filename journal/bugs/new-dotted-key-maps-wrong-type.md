@@ -1,6 +1,6 @@
 # A script that read an object of a new dotted key mapped the type of its other branch
 
-**Found by** the patches tester, as an unreleased regression: with `{"offer.price": 9.99}`, `price = offer?.price ?: 0` mapped a `long`.
+**Found by** the patches audit, as an unreleased regression: with `{"offer.price": 9.99}`, `price = offer?.price ?: 0` mapped a `long`.
 
 **Cause.** The dry run nested dotted keys by the schema before the item, and the logged operation by the one after it.
 

@@ -1,6 +1,6 @@
 # Three valid scripts with dotted keys were refused
 
-**Found by** the updates tester. All three were regressions of the fixes for lost values of dotted keys.
+**Found by** the updates audit. All three were regressions of the fixes for lost values of dotted keys.
 
 | Trigger | Cause | Fix |
 |---|---|---|

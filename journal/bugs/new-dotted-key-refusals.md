@@ -1,6 +1,6 @@
 # A dotted assignment got 400 beside a large list of `params`, or below `[]`
 
-**Found by** the scripts tester. The first, with 180,000 pairs, was a regression of `new-dotted-key-alters-shared-object.md`.
+**Found by** the scripts audit. The first, with 180,000 pairs, was a regression of `new-dotted-key-alters-shared-object.md`.
 
 **Cause.** Each collection of `params` in the result was copied, which counts as work. An empty array was treated as an array of objects.
 

@@ -1,6 +1,6 @@
 # A patch with a dotted key erased an array of objects
 
-**Found by** the core tester. `{"offers.currency": "EUR"}` replaced a row's array of offers by `{"currency": "EUR"}`, with status 200.
+**Found by** the core audit. `{"offers.currency": "EUR"}` replaced a row's array of offers by `{"currency": "EUR"}`, with status 200.
 
 **Cause.** The gateway nests a dotted key, and apply could not tell that object from one that the client wrote, which does replace an array.
 

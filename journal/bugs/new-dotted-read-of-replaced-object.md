@@ -1,6 +1,6 @@
 # A dotted key read an object that the script had replaced
 
-**Found by** the scripts tester. After `ctx._source.size = ['height': 2]`, `putIfAbsent('size.width', 0)` saw the old width and stored none.
+**Found by** the scripts audit. After `ctx._source.size = ['height': 2]`, `putIfAbsent('size.width', 0)` saw the old width and stored none.
 
 **Cause.** A dotted key reads the stored object, so that `ctx._source.user = [:]; ctx._source.user.email = ctx._source.remove('user.email')` moves the value.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a valid script on a dotted key gets 409 (open)
 
-**Found by** the imports tester, with one node of `dd3df4c`, one new gateway and no concurrent request. For the row `{"stock": 1, "price.net": null}`, a bulk had a patch of `stock`,
+**Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. For the row `{"stock": 1, "price.net": null}`, a bulk had a patch of `stock`,
 the script `ctx._source['price.net'] = 6` and another patch. 12 of 12 scripts got 409 `concurrent_modification_exception` and wrote nothing. Without the later item, the script gets 429 and its repetition succeeds.
 
 This is a regression: `dd3df4c` applies the script, as does a mixed cluster with `6e2492a`. A fully upgraded cluster is not affected.

@@ -1,6 +1,6 @@
 # A drain handed a shard to a node that could not write to its index
 
-**Found by** the failover tester. One node drained while another one's PUTs failed only below `indexes/`. The index took no writes for 60 s, or for over 150 s without standbys.
+**Found by** the failover audit. One node drained while another one's PUTs failed only below `indexes/`. The index took no writes for 60 s, or for over 150 s without standbys.
 If that node was the coordinator, searches failed too. `dd3df4c` recovers in 2 s.
 
 **Cause.** The new owner is diagnosed as slow, and not as without the store. `can_succeed_owner` lets a draining standby replace only a blocked owner or one without the store,

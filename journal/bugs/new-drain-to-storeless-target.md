@@ -1,6 +1,6 @@
 # A drain waited for a target that had lost the store
 
-**Found** by the ledger tester; release dd3df4c has it too. With `number_of_replicas: 0`, a drain chose an idle node without a route to the store, tried neither of two healthy nodes,
+**Found** by the ledger audit; release dd3df4c has it too. With `number_of_replicas: 0`, a drain chose an idle node without a route to the store, tried neither of two healthy nodes,
 and ended after `--drain-timeout` without a handover. An unhealthy owner kept its shard in the same way if the target's GETs failed.
 
 **Cause.** A standby counted toward the replica count although it could not open, and only a failed takeover excluded a node. A node that only opened standbys also sent no

@@ -1,6 +1,6 @@
 # A drain waited two minutes for a change by query that had ended during a partition
 
-Found by the history tester: after a partition of 3 s, in which a task ended, the drain of another node took 113 s.
+Found by the history audit: after a partition of 3 s, in which a task ended, the drain of another node took 113 s.
 
 **Cause.** The task's node sent the release of its snapshot once. The holder kept the pin until its idle timeout, and took it for a running task.
 

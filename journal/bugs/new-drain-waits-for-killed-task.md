@@ -1,6 +1,6 @@
 # A drain waited for the change by query of a killed node
 
-Found by the requests tester: the drain took 116 s instead of 1 s.
+Found by the requests audit: the drain took 116 s instead of 1 s.
 
 **Cause.** The change's snapshot delayed a drain until its idle timeout.
 

@@ -1,6 +1,6 @@
 # A draining node that was removed could not return, which failed changes by query
 
-**Found by** the history tester. A throttled `_update_by_query` read from a draining node, which was paused for 2 s. The change failed after 70 rows although the node ran again, and the node exited only after 123 s.
+**Found by** the history audit. A throttled `_update_by_query` read from a draining node, which was paused for 2 s. The change failed after 70 rows although the node ran again, and the node exited only after 123 s.
 
 **Cause.** The coordinator refused every draining process that was no member. Its snapshots therefore counted as lost, and the gateway sent it no release.
 

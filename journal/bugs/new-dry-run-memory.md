@@ -1,6 +1,6 @@
 # No budget counted the rows that dry runs compute
 
-**Found by** the fields tester. 64 concurrent bulks of 13 KB, whose scripts each built a row of 2 MiB, took a node beyond 4,096 MiB.
+**Found by** the fields audit. 64 concurrent bulks of 13 KB, whose scripts each built a row of 2 MiB, took a node beyond 4,096 MiB.
 
 **Cause.** A batch keeps each result until its response. Only the work limit of each batch bounded them.
 

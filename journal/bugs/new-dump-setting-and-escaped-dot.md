@@ -1,6 +1,6 @@
 # `replication.type` was refused, and `filter_path` ignored an escaped dot
 
-The clients tester saw elasticdump fail to copy settings from OpenSearch 3.5, and `a\.b` select nothing.
+The clients audit saw elasticdump fail to copy settings from OpenSearch 3.5, and `a\.b` select nothing.
 
 **Cause.** The setting was unknown, and patterns were split at every dot.
 

@@ -1,6 +1,6 @@
 # A wrongly empty listing ended the repair of a shard without a flush
 
-**Found by** the takeovers tester. The shard opened with 1 of 20 rows, although its `repair-pending` existed.
+**Found by** the takeovers audit. The shard opened with 1 of 20 rows, although its `repair-pending` existed.
 
 **Cause.** Only a listing shows the marker, and only a replay point proved an empty listing wrong.
 

@@ -1,6 +1,6 @@
 # A store that briefly hid its objects left shards red until an operator acted
 
-**Found by** the store tester. For 4 s, GETs got `NoSuchKey` and listings were empty.
+**Found by** the store audit. For 4 s, GETs got `NoSuchKey` and listings were empty.
 
 **Cause.** One empty listing sufficed for a repair marker.
 

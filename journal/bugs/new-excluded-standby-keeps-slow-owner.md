@@ -1,11 +1,11 @@
 # A slow owner keeps a shard whose standby is excluded
 
-**Found by** the faults tester. Writes stayed slow for 25 s, against 2.6 s in `dd3df4c`.
+**Found by** the faults audit. Writes stayed slow for 25 s, against 2.6 s in `dd3df4c`.
 
 **Cause.** Since the [replacement of blocked owners](outage-05-takeover-without-reads.md), `replace_owner` ignores a healthier standby that failed a takeover lately.
 
 **Fix.** An owner that is unhealthy or drains ignores the exclusions from before that began. If the standby fails again, it is moved to a third node, which takes over.
-The tester's script now shows 2.9 s of slow writes.
+The audit's script now shows 2.9 s of slow writes.
 
 **Rejected, not built.** Ignoring every exclusion: the shard would pass between the slow and the blocked node for as long as both faults last.
 

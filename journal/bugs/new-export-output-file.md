@@ -1,6 +1,6 @@
 # An export widened the mode of the file that it replaced
 
-**Found by** the operator tester. A backup with mode 0600 became 0644, and a symbolic link was replaced while its target stayed old.
+**Found by** the operator audit. A backup with mode 0600 became 0644, and a symbolic link was replaced while its target stayed old.
 
 **Cause.** The temporary file was renamed onto the unresolved path, with the default mode.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a valid upsert got a version conflict
 
-**Found by** the bulks tester, with one node of `dd3df4c`. A concurrent write kept a bulk's script with external version 100 from deleting a row. The next item, an upsert with version 50 and a new field,
+**Found by** the bulks audit, with one node of `dd3df4c`. A concurrent write kept a bulk's script with external version 100 from deleting a row. The next item, an upsert with version 50 and a new field,
 got a conflict with version 2 in 12 of 12 attempts. No release has the bug.
 
 **Cause.** After a [fix](new-refused-upsert-maps-field-during-upgrade.md), an upsert that was predicted to conflict with a delete accepted any conflict, also if that delete was only predicted.

@@ -1,6 +1,6 @@
 # A passing store fault can require a confirmed repair
 
-**Found by** the recovery tester. It showed with empty listings beside correct GETs, and with a wrong 404 for the manifest of a split's unwritten child. `dd3df4c` heals in both cases.
+**Found by** the recovery audit. It showed with empty listings beside correct GETs, and with a wrong 404 for the manifest of a split's unwritten child. `dd3df4c` heals in both cases.
 
 **Cause.** Both come from the [repair marker](loss-17-restore-order.md). A failed `verify_log` trusted one listing, and `is_log_lost` took table files without a segment as proof, which a new child has too.
 

@@ -7,7 +7,7 @@ An export page had 500 for a corrupt cache file, and 400 for an absent node.
 
 **Fix.** Export pages and idempotent changes get 504. Other changes get 500, now also if a batch's outcome is unknown: with that 504, a partition made opensearch-py cut 75 of 600 prices twice.
 
-**Failed attempt.** Every change got 504. The node first gave each member a hash of the request, and for 45 s a copy got the same 504 without any effect. It was undone, because the write path tester broke it in three ways.
+**Failed attempt.** Every change got 504. The node first gave each member a hash of the request, and for 45 s a copy got the same 504 without any effect. It was undone, because the write path audit broke it in three ways.
 
 | Trigger | Result |
 |---|---|

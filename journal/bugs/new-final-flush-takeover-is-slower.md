@@ -1,6 +1,6 @@
 # On a slow store, replacing an owner takes longer than its final flush (open)
 
-**Found by** the drains tester, as a regression of the [limit of 2 s](new-split-waits-for-stalled-uploads.md). Every request took 0.3 s, and one owner's uploads 2.3 s. A write got 503 during a split; before, it took 8 s.
+**Found by** the drains audit, as a regression of the [limit of 2 s](new-split-waits-for-stalled-uploads.md). Every request took 0.3 s, and one owner's uploads 2.3 s. A write got 503 during a split; before, it took 8 s.
 
 **Cause.** The takeovers and a second final flush need about 26 sequential requests. The limit ignores their latency.
 

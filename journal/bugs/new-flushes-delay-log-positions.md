@@ -1,6 +1,6 @@
 # Flushes kept a node from proving the loss of a log's end
 
-**Found** from a tester's untried lead, that `read_cache` runs on the threads of urgent flushes.
+**Found** from an audit's untried lead, that `read_cache` runs on the threads of urgent flushes.
 
 **Cause.** The lead feared for the flushes, but a job opens only a file of 32 bytes. The opposite order does harm: a claimant waits 250 ms for the other nodes' log positions, and the job queued behind flushes and opens.
 The takeover then sealed a log whose loss that node's cache proved.

@@ -1,6 +1,6 @@
 # Pages by `from` in the default order overlap across a flush
 
-**Found by** the shop tester. Without a write, the second page of 7 of 40 queries repeated rows of the first. `dd3df4c` has it too.
+**Found by** the shop audit. Without a write, the second page of 7 of 40 queries repeated rows of the first. `dd3df4c` has it too.
 
 **Cause.** Without a second sort key, document frequencies were [sampled](new-score-pages-across-flush.md), and a flush changed the sample.
 

@@ -1,6 +1,6 @@
 # Four edge cases of fuzzy matches and highlights
 
-**Found by** the clients tester, and confirmed against OpenSearch 3.5.
+**Found by** the clients audit, and confirmed against OpenSearch 3.5.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Health was briefly red while the coordinator drained
 
-**Found by** the faults tester. It was red for about 0.25 s in 6 of 6 drains, and no request failed.
+**Found by** the faults audit. It was red for about 0.25 s in 6 of 6 drains, and no request failed.
 
 **Cause.** Between a resignation and the next lease, a gateway reported an outage instead of waiting. The successor then has no read timestamp until all owners have reported.
 

@@ -1,6 +1,6 @@
 # `--help` printed a key in `FRESHDEX_URL`
 
-**Found by** the operator tester, in `status` and `bench`. `check` had the same mistake.
+**Found by** the operator audit, in `status` and `bench`. `check` had the same mistake.
 
 **Cause.** clap shows the value of an option's variable unless told not to.
 

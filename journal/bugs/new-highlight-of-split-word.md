@@ -1,6 +1,6 @@
 # A highlight covered all tokens of a word of over 255 characters
 
-**Found by** a comparison with OpenSearch 3.5, with the apps tester's generator of text queries. The analyzers split a word at 255 UTF-16 code units.
+**Found by** a comparison with OpenSearch 3.5, with the apps audit's generator of text queries. The analyzers split a word at 255 UTF-16 code units.
 OpenSearch highlights each matching part. Freshdex highlighted the whole word, including parts that did not match.
 
 **Cause.** `locate_tokens` gave each token the range of its word.

@@ -1,6 +1,6 @@
 # A minority kept the lease although a larger group had challenged it
 
-**Found by** the election tester, as two gaps in the challenge of `coordinator/challenge.rs`.
+**Found by** the election audit, as two gaps in the challenge of `coordinator/challenge.rs`.
 
 | Trigger | Cause | Fix | Test, which failed before |
 |---|---|---|---|

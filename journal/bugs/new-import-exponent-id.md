@@ -1,6 +1,6 @@
 # An id in exponent notation added a row instead of replacing one
 
-**Found by** the operator tester. `1.2345678E7`, as Java prints that number, became an id beside `12345678`.
+**Found by** the operator audit. `1.2345678E7`, as Java prints that number, became an id beside `12345678`.
 
 **Cause.** Import removed only a fraction of zeros.
 

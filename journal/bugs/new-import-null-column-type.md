@@ -1,6 +1,6 @@
 # An all-null Parquet column changed a field's proposed type
 
-**Found by** the operator tester. `price` was an integer in one file and an all-null string column in another, and became a `keyword`.
+**Found by** the operator audit. `price` was an integer in one file and an all-null string column in another, and became a `keyword`.
 
 **Cause.** The proposal took each column's declared type, which writers choose arbitrarily for a column without values.
 

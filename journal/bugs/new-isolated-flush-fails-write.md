@@ -1,6 +1,6 @@
 # A write gets 504 when a partitioned coordinator flushes its shard (open for the final flush of a split)
 
-**Found by** the ledger tester, in 5 of 6 attempts with `_flush`. The coordinator owned all shards of an index, was cut off from its peers, and flushed in the 0.5 s before it resigned.
+**Found by** the ledger audit, in 5 of 6 attempts with `_flush`. The coordinator owned all shards of an index, was cut off from its peers, and flushed in the 0.5 s before it resigned.
 A write through another node got "shard 0 no longer remembers the outcome of the write". It was not applied, and nothing was lost. `dd3df4c` does the same.
 
 **Cause**, from reading. The isolated coordinator stops waiting for the silent standby after 250 ms and advances `settled_through`, so its own owner commits the manifest. The successor opens that manifest,
@@ -21,7 +21,7 @@ Measuring the age of a batch by its timestamp failed too, because an election ca
 
 **Cost.** A flush on the coordinator can wait for the standby's next acknowledgement (40 ms), or for 3 s if all standbys of the shard lag. It was not measured under load.
 
-**A regression.** The election tester found that the wait also held the final flush of a split, for which all writes to the index wait: 3.6 s instead of 0.6 s with a standby that lags 4 s.
+**A regression.** The election audit found that the wait also held the final flush of a split, for which all writes to the index wait: 3.6 s instead of 0.6 s with a standby that lags 4 s.
 A closed parent now flushes at once (`lagging_standby_does_not_delay_the_final_flush_of_a_split`). A lagging standby is more common than a partition at that moment, and the 504 loses nothing.
 Delaying the closing while a standby lags was not built, because a split could then wait indefinitely.
 

@@ -1,6 +1,6 @@
 # The default values of Java's high-level client were refused
 
-Found by a clients tester, from the request classes of OpenSearch 3.5. The client itself was not run.
+Found by a clients audit, from the request classes of OpenSearch 3.5. The client itself was not run.
 
 **Cause.** It spells out defaults: `version: -4` for `create`, null options and `version: -3` in `_mget`, and `_source: false` in `_delete_by_query`.
 

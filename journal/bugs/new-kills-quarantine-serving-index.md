@@ -1,6 +1,6 @@
 # Two ordinary kills quarantined an index that its node was serving
 
-**Found by** the history tester. A node with `--memory-mib 128` and a heap of 200 MiB was killed twice, each time 1 s after it was green. Its index then stayed red.
+**Found by** the history audit. A node with `--memory-mib 128` and a heap of 200 MiB was killed twice, each time 1 s after it was green. Its index then stayed red.
 
 **Cause.** Each open crossed a limit that nothing enforced, and the [mark](limit-03-memory-quarantine.md) stayed for 5 s, however far the heap exceeded the limit.
 

@@ -1,6 +1,6 @@
 # One large bulk on a slow store link made each node unhealthy in turn
 
-**Found by** the core tester. At 4 MB/s per store connection, a bulk of 40 MiB never committed: each owner was diagnosed and fenced during its PUT.
+**Found by** the core audit. At 4 MB/s per store connection, a bulk of 40 MiB never committed: each owner was diagnosed and fenced during its PUT.
 
 **Cause.** The health model allowed a PUT its size at 16 MB/s, and compared the rest with the other nodes' small PUTs.
 

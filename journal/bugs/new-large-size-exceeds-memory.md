@@ -1,6 +1,6 @@
 # Concurrent searches with 10,000 hits exceeded the node's memory
 
-**Found by** the scores tester. It was a regression of [another fix](new-large-size-refuses-searches.md). 800 such searches took a node with `--memory-mib 1024` to 1.6-2.7 GiB.
+**Found by** the scores audit. It was a regression of [another fix](new-large-size-refuses-searches.md). 800 such searches took a node with `--memory-mib 1024` to 1.6-2.7 GiB.
 
 **Cause.** A search held no reservation while it fetched its hits from other nodes. Only the estimate of its sources had limited the number of searches in that phase.
 

@@ -1,6 +1,6 @@
 # An idle node refused concurrent searches with `size: 10000` and one hit each
 
-**Found by** the client tester. About 230 of 320 such searches got 429, and 196-215 on `dd3df4c`. With pauses between them, a single node refused 84% against 0.2%, because its searches now wait for a GET.
+**Found by** the client audit. About 230 of 320 such searches got 429, and 196-215 on `dd3df4c`. With pauses between them, a single node refused 84% against 0.2%, because its searches now wait for a GET.
 
 **Cause.** Each search reserved 4 KiB per requested hit before it ran, and failed if that estimate did not fit.
 

@@ -1,6 +1,6 @@
 # Deleting segments that had replaced a seal left the log without one
 
-**Found by** the store tester. The operator followed the red reason, and a restart before the next flush left the shard red for the seal.
+**Found by** the store audit. The operator followed the red reason, and a restart before the next flush left the shard red for the seal.
 
 **Cause.** Nothing wrote the seal again, and the replay point was still before it.
 

@@ -1,6 +1,6 @@
 # A minority kept the lease if a partition started during a restart
 
-**Found by** the lease tester. One node drained and exited, a minority with the coordinator was cut off, and the node restarted on the other side.
+**Found by** the lease audit. One node drained and exited, a minority with the coordinator was cut off, and the node restarted on the other side.
 The majority took no write for the 30 s of the test. With five nodes this was a regression of the OUTAGE-2 fix; with three, dd3df4c fails too.
 
 **Cause.** The drain lowers the cluster size, and `Membership::accepts_tie` lets any half keep the lease. The restarted node could not reach the

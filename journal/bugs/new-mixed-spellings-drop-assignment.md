@@ -1,6 +1,6 @@
 # A script with both spellings of a field lost an assignment
 
-**Found by** the clients tester. `ctx._source['stats.views'] += 1; ctx._source.stats.views += 1` got 200 and added 1. An assignment below a replaced dotted key, and `putIfAbsent` after the removal of one, were dropped too.
+**Found by** the clients audit. `ctx._source['stats.views'] += 1; ctx._source.stats.views += 1` got 200 and added 1. An assignment below a replaced dotted key, and `putIfAbsent` after the removal of one, were dropped too.
 
 **Cause.** A dotted key's change is applied at the end of the run. The check for conflicts knew only which entries were assigned, not in which order, and accepted equal values.
 

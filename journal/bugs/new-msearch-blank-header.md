@@ -1,6 +1,6 @@
 # `_msearch` dropped the search `{}` after a blank header
 
-Found by a clients tester. Later responses had the wrong positions.
+Found by a clients audit. Later responses had the wrong positions.
 
 **Cause.** A blank line was skipped if the next one could be a header, which `{}` can.
 

@@ -1,6 +1,6 @@
 # A new field in an array of objects truncated its document's fractions
 
-**Found by** the core tester. `{"offers": [{"price": 10}, {"price": 9.99}]}` mapped a `long`, and indexed 9.
+**Found by** the core audit. `{"offers": [{"price": 10}, {"price": 9.99}]}` mapped a `long`, and indexed 9.
 
 **Cause.** The values of one array had to agree, but each object of an array was visited alone.
 

@@ -1,6 +1,6 @@
 # A backup of 0.1.0 did not import into an existing index with its own mapping (partly open)
 
-**Found by** the bulks tester. The backup had `dynamic: strict` and a member in an object without fields. Import into an index with that mapping stopped at the row.
+**Found by** the bulks audit. The backup had `dynamic: strict` and a member in an object without fields. Import into an index with that mapping stopped at the row.
 
 **Cause.** Import [relaxes such an object](new-upgrade-strict-object.md) in the backup's mapping, so `is_outdated_row` took the refusal for a rule that only the target has.
 

@@ -1,6 +1,6 @@
 # Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator
 
-The scripts tester found this regression of 2347c05. During an upgrade, a document whose two new targets copied to each other made all items of its index wait 30 s for a 503.
+The scripts audit found this regression of 2347c05. During an upgrade, a document whose two new targets copied to each other made all items of its index wait 30 s for a 503.
 
 **Cause.** The old coordinator resolves each `copy_to` as it adds the field. It dropped the document's fields and reported success, so the gateway repeated the change.
 

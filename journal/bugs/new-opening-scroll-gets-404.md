@@ -1,6 +1,6 @@
 # A request that opened a scroll got 404 when another node was killed
 
-**Found by** the ledger tester, in a random fault run. The official clients do not repeat a 404, so their scroll helpers failed.
+**Found by** the ledger audit, in a random fault run. The official clients do not repeat a 404, so their scroll helpers failed.
 
 **Cause.** Only the pin was repeated with a new view. A holder that was lost between the pin and the first page gave the error of an open scroll.
 

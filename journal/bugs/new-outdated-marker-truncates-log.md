@@ -1,6 +1,6 @@
 # A seal at an outdated marker hides the loss of a replayed segment (open)
 
-**Found by** the markers tester, as a regression of the seal markers. A `dd3df4c` owner replayed a segment that had replaced a marked seal, and the segment was lost again.
+**Found by** the markers audit, as a regression of the seal markers. A `dd3df4c` owner replayed a segment that had replaced a marked seal, and the segment was lost again.
 An upgraded standby took over and was killed before its first flush. The row and a later patch were gone, and health was green. Without the marker, the shard is red.
 
 **Cause,** from reading. No end is recorded for the epoch, so `restore_seals` fills the gap at the marker, and the next replay ends there.

@@ -1,6 +1,6 @@
 # A former owner acknowledged a segment that had overwritten its seal
 
-**Found by** the logs tester, with a proxy that imitates [MinIO's race](new-aborted-put-overwrites-seal.md). A bulk got 200, and no node had its 20 rows.
+**Found by** the logs audit, with a proxy that imitates [MinIO's race](new-aborted-put-overwrites-seal.md). A bulk got 200, and no node had its 20 rows.
 
 **Cause.** The former owner repeated its PUT, got a conflict, read its own content back, and counted the segment as durable. Its successor had ended the epoch before that position.
 

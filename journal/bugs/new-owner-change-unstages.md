@@ -1,6 +1,6 @@
 # A slow bulk got 503 if its shard changed its owner
 
-Found by the bulks tester: the owner drained during a bulk of 40 MB over links of 5 MB/s. The bulk got 503 after 18 s, and so did a small write behind it. Nothing refused was applied.
+Found by the bulks audit: the owner drained during a bulk of 40 MB over links of 5 MB/s. The bulk got 503 after 18 s, and so did a small write behind it. Nothing refused was applied.
 
 **Cause.** A write was staged once. A part whose shard had moved was sent inside its prepare, which exceeded the age limit of 5 s at every attempt.
 

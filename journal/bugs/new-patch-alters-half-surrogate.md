@@ -1,6 +1,6 @@
 # A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)
 
-**Found by** a tester, as a lead. A client that cuts a string within an emoji stores half of a surrogate pair. `_source` returned it until
+**Found by** an audit, as a lead. A client that cuts a string within an emoji stores half of a surrogate pair. `_source` returned it until
 another member of the same object was patched.
 
 **Cause.** A merge parses the object into Rust strings, which cannot hold it, and writes them again.

@@ -1,6 +1,6 @@
 # A pattern skipped the multi-field of a stored-only field
 
-**Found by** the scrolls tester: `_delete_by_query` with `must_not: exists: *.keyword` deleted a row whose `ip` field has a `keyword` multi-field.
+**Found by** the scrolls audit: `_delete_by_query` with `must_not: exists: *.keyword` deleted a row whose `ip` field has a `keyword` multi-field.
 
 **Cause.** The [marker](new-stored-only-fields.md) had the names in `properties`, and not those in `fields`.
 

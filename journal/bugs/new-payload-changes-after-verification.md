@@ -1,6 +1,6 @@
 # A script stored a value that had changed after its verification
 
-**Found by** the disk tester. A bit flipped in a file without a copy while a script parsed a row of 4 MB, and the script stored 37.5 instead of 77.5.
+**Found by** the disk audit. A bit flipped in a file without a copy while a script parsed a row of 4 MB, and the script stored 37.5 instead of 77.5.
 
 **Cause.** `read_payload` verified an uncompressed payload once, and returned a slice of the mapping.
 

@@ -1,6 +1,6 @@
 # Each point-in-time search across nodes verified whole uncopied indexes
 
-**Found by** the store tester. A search took 11.7 ms instead of 1.7 ms.
+**Found by** the store audit. A search took 11.7 ms instead of 1.7 ms.
 
 **Cause.** A replica took every pinned ranking without a prefetch for a scroll.
 

@@ -1,6 +1,6 @@
 # `putAll` drops a dotted key of an object with `dynamic: false` (open)
 
-**Found by** the maps tester. A regression against `6e2492a` and `dd3df4c`, which are right. `18f3f22` has it too: it is a case of
+**Found by** the maps audit. A regression against `6e2492a` and `dd3df4c`, which are right. `18f3f22` has it too: it is a case of
 [the lost key](new-put-all-loses-dotted-key.md) that `c9ab4fe8` missed.
 
 `$` is `ctx._source`, `raw` is an object with `dynamic: false`, and the row is `{"box": {"size": {"width": 7}}, "raw": {"size.width": 3}}`.
@@ -14,4 +14,4 @@ component, and then stores its dotted keys literally.
 [about to map it](new-retained-default-deletes-row.md). That would extend the wrong read of a retained default to these objects, so both need one fix.
 `c9ab4fe8` stays because it [corrects more scripts than it breaks](new-retained-default-replaces-value.md).
 
-**Test.** `test_assigned_key_is_stored_in_an_object_without_dynamic_mapping` in `tests/known_issues/test_script_put_all.py`, an expected failure.
+**Test.** `test_assigned_key_is_stored_in_an_object_without_dynamic_mapping` in `tests/known_issues/test_script_put_all.py`, an expected failure until `153a0402` removed that file.

@@ -1,6 +1,6 @@
 # `putAll` lost the value of a dotted key
 
-**Found by** the tester of spellings; a regression of `new-dotted-key-in-put-all.md`. `$` is `ctx._source`, and `box.size.width` is mapped.
+**Found by** the audit of spellings; a regression of `new-dotted-key-in-put-all.md`. `$` is `ctx._source`, and `box.size.width` is mapped.
 
 | Script | Result |
 |---|---|

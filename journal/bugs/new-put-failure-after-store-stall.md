@@ -1,11 +1,11 @@
 # Failing PUTs are detected late after a store stall
 
-**Found by** the faults tester. Writes stopped for 14.8 s, against 3.8 s in `dd3df4c`.
+**Found by** the faults audit. Writes stopped for 14.8 s, against 3.8 s in `dd3df4c`.
 
 **Cause.** Since the [fix for slow stores](outage-09-slow-store-unready-nodes.md), each node's slowest PUT of 15 s is the reference.
 
 **Fix.** The history is cut once most nodes have reported only far quicker PUTs for 4 s, which is 6 s after their last slow one.
-The tester's script now resumes writes 6.7 s after the stall's end (10.7 s before, 6.9 s on `dd3df4c`). Two of its writes get 503, having waited over 10 s since the stall's start.
+The audit's script now resumes writes 6.7 s after the stall's end (10.7 s before, 6.9 s on `dd3df4c`). Two of its writes get 503, having waited over 10 s since the stall's start.
 
 A [later fix](new-random-slow-store.md) limits the cut to stalls, and restores the 10 s of the unit test.
 

@@ -1,6 +1,6 @@
 # Small differences from OpenSearch in query options, one of which deleted every row
 
-**Found by** the client tester; `dd3df4c` has them too.
+**Found by** the client audit; `dd3df4c` has them too.
 
 | Input | Wrong result | Fix |
 |---|---|---|
@@ -14,7 +14,7 @@ An exclusion in `filter_path` keeps empty arrays and objects; dropping them woul
 
 **Test.** 14 new requests of `tests/compatibility/query_cases.py` differed from OpenSearch 3.5 before the fixes.
 
-**Regressions.** The fields tester found three in the limit of fuzzy keywords. OpenSearch applies none to a field with `index: false`, and ranks the empty keyword last; `query_cases.py` has both.
+**Regressions.** The fields audit found three in the limit of fuzzy keywords. OpenSearch applies none to a field with `index: false`, and ranks the empty keyword last; `query_cases.py` has both.
 Old and new replicas also counted different rows, so the limit starts with cluster version 3 (`max_expansions_of_a_keyword_applies_only_if_the_budget_enables_it`).
 A `lenient` match of an empty `_id` had become a 400 too. It matches nothing again, as in OpenSearch (`query_cases.py`).
 

@@ -1,6 +1,6 @@
 # A store that is slow at random makes single nodes unhealthy
 
-**Found by** the owners tester. With half of all PUTs delayed by 2-4 s, three nodes had 8 diagnoses in seven runs of three minutes.
+**Found by** the owners audit. With half of all PUTs delayed by 2-4 s, three nodes had 8 diagnoses in seven runs of three minutes.
 
 **Cause.** One node's attempts are all slow by chance, while the others' recent PUTs were quick. [Cutting the history after a recovery](new-put-failure-after-store-stall.md) made that more frequent,
 because such a store has quick periods by chance.

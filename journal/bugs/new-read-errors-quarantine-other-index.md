@@ -1,6 +1,6 @@
 # Truncated files of one index quarantined another index
 
-**Found by** the disk tester. Reads hit truncated files of one index while a batch of another was applied and replayed. That index stayed red. It was a regression of [the SIGBUS handler](new-truncated-cache-file.md).
+**Found by** the disk audit. Reads hit truncated files of one index while a batch of another was applied and replayed. That index stayed red. It was a regression of [the SIGBUS handler](new-truncated-cache-file.md).
 
 **Cause.** A read error fails every running batch, and the marker counted every error. An export also read its invalid snapshot before it checked it, which raised another read error.
 

@@ -1,6 +1,6 @@
 # During an upgrade, an upsert that got 409 for a remembered delete mapped its field (partly open)
 
-**Found by** the fields tester, with one node of `dd3df4c` and one new node. After deletes with external version 5, 32 upserts with version 4 got 409, and 18 mapped their new field. With two new nodes, none did.
+**Found by** the fields audit, with one node of `dd3df4c` and one new node. After deletes with external version 5, 32 upserts with version 4 got 409, and 18 mapped their new field. With two new nodes, none did.
 
 **Cause.** An owner of `dd3df4c` [reports no version of a remembered delete](new-update-refused-forever.md), so the dry run took the upsert for applied.
 If the delete was in the same bulk, the missing version made the conflict look like a concurrent change, and the upsert got 429 instead of 409.

@@ -1,6 +1,6 @@
 # A running search read altered bytes after a file's copy was released
 
-**Found by** the disk tester. 4 KiB of a copied index were zeroed on the disk, and the heap's growth released the copy during a search, which counted 7,939 rows instead of 8,000.
+**Found by** the disk audit. 4 KiB of a copied index were zeroed on the disk, and the heap's growth released the copy during a search, which counted 7,939 rows instead of 8,000.
 
 **Cause.** A read recorded no blocks of a copied file, and the release mapped the file under its slices.
 

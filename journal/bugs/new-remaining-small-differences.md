@@ -1,6 +1,6 @@
 # Small differences from OpenSearch
 
-**Found by** the search tester. The core and clients testers added cases.
+**Found by** the search audit. The core and clients audits added cases.
 
 **Cause.** Each parser followed an assumption that no case of the differential test exercised.
 

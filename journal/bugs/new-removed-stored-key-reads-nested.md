@@ -1,6 +1,6 @@
 # A removed dotted key reads the row's other spelling (open)
 
-**Found by** a developer, with the fuzzer of the tester of spellings. The row `{"size": {"width": 7}, "size.width": 1}` precedes the mapping of `size.width`.
+**Found by** a developer, with the fuzzer of the audit of spellings. The row `{"size": {"width": 7}, "size.width": 1}` precedes the mapping of `size.width`.
 After `ctx._source.remove('size.width')`, that key reads 7 instead of `null`, also in a copy that `putAll` has made. In dd3df4c the key was absent.
 
 **Cause.** `track_change` does not record the removal of a stored literal key, so `find_dotted_key` falls back to the nested form, as it does in any later update.

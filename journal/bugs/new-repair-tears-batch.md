@@ -1,6 +1,6 @@
 # A repair restored only one shard's part of a batch
 
-**Found by** the replay tester. Two logs lost their ends, and the claimant could prove that for only one. The other was sealed at once. After a complete repair, searches saw 9 of the 20 rows of one bulk.
+**Found by** the replay audit. Two logs lost their ends, and the claimant could prove that for only one. The other was sealed at once. After a complete repair, searches saw 9 of the 20 rows of one bulk.
 
 **Cause.** A repair marker held back only its own shard, and no shard checked whether another had been sealed without a batch that it commits.
 
@@ -15,6 +15,6 @@ A simulation of an accepted loss then showed two more faults, both covered by `n
 
 **A rejected idea.** The other shard's last prepare cannot stand for `sealed_timestamps`, because its new owner soon logs a freeze.
 
-**Tests.** `cache_of_another_node_proves_the_loss_of_a_log_end`, `no_shard_seals_its_log_during_the_repair_of_another` and `shard_replays_no_batch_that_another_was_sealed_without` failed before. The tester's script finds all 20 rows, with either cache.
+**Tests.** `cache_of_another_node_proves_the_loss_of_a_log_end`, `no_shard_seals_its_log_during_the_repair_of_another` and `shard_replays_no_batch_that_another_was_sealed_without` failed before. The audit's script finds all 20 rows, with either cache.
 
 **Cost.** Such a takeover takes one more round trip, or 250 ms while a member is down. A repair holds back such takeovers in the whole index. After a failed takeover has succeeded, queries wait for the index's other pending takeovers. Every node that is asked keeps a position file per shard.

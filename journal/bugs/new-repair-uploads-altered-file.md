@@ -1,6 +1,6 @@
 # The repair of a missing object could upload altered bytes
 
-**Found by** the disk tester, by reading. It was not reproduced on a real node.
+**Found by** the disk audit, by reading. It was not reproduced on a real node.
 
 **Cause.** The upload read the mapped file and verified it afterward. That suits a flush, whose manifest follows, but a repaired object is in a manifest already, and has the right size from then on.
 

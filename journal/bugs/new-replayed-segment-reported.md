@@ -1,6 +1,6 @@
 # A shard is red for a segment that `dd3df4c` has replayed (open)
 
-**Found by** a tester of the seal markers, which had caused it. An upgraded owner sealed a log and stored the marker. The lost segment was put back, and a `dd3df4c` owner replayed it and drained to an upgraded standby.
+**Found by** an audit of the seal markers, which had caused it. An upgraded owner sealed a log and stored the marker. The lost segment was put back, and a `dd3df4c` owner replayed it and drained to an upgraded standby.
 All rows were present, but the shard was red and asked for the writes again.
 
 **Cause.** No end is recorded for that epoch, so the outdated marker counts as its end. A segment that was never replayed leaves the same objects, and must be reported.

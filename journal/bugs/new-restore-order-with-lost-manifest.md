@@ -1,6 +1,6 @@
 # A log that was lost with its manifest was sealed during its repair
 
-**Found by** the store tester. The objects were put back in key order, and about 30 of 101 rows remained.
+**Found by** the store audit. The objects were put back in key order, and about 30 of 101 rows remained.
 
 **Cause.** A failed claim stored the repair marker only for an empty directory.
 

@@ -1,6 +1,6 @@
 # A scripted `_update_by_query` did not map the stored values of a restored index
 
-**Found by** a tester, as a lead. Values that precede `dynamic: true` stayed unsearchable if the script used only mapped fields.
+**Found by** an audit, as a lead. Values that precede `dynamic: true` stayed unsearchable if the script used only mapped fields.
 
 **Cause.** Whole rows were read only if the schema's history had a change of `dynamic`. A restored index has no history.
 

@@ -1,6 +1,6 @@
 # A script reads a dotted default and deletes the row if its map ends in a new object (open)
 
-**Found by** the maps tester. A regression of `c9ab4fe8`: `18f3f22` keeps the row. `6e2492a` and `dd3df4c` delete it too.
+**Found by** the maps audit. A regression of `c9ab4fe8`: `18f3f22` keeps the row. `6e2492a` and `dd3df4c` delete it too.
 
 `$` is `ctx._source`. Under `dynamic: true`, with the row `{"box": {"size.width": 7}}` and `{"size.width": 0}` as `params.defaults`,
 `def m = [:]; m.putAll(params.defaults); m.putAll($.box); $.latest = m; if (m['size.width'] == 0) { ctx.op = 'delete' }` deletes the row.
@@ -11,4 +11,4 @@ With `noop`, the update is dropped. With a stored 7.5, `$.latest = m` gets 400 f
 **No fix was attempted.** An object under `dynamic: true` could count as mapped.
 `c9ab4fe8` stays because it [corrects more scripts than it breaks](new-retained-default-replaces-value.md).
 
-**Test.** `test_row_with_a_stored_value_is_not_deleted` in `tests/known_issues/test_script_put_all.py`, an expected failure.
+**Test.** `test_row_with_a_stored_value_is_not_deleted` in `tests/known_issues/test_script_put_all.py`, an expected failure until `153a0402` removed that file.

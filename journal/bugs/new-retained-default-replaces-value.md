@@ -1,6 +1,6 @@
 # A dotted default replaces the stored value if its map ends in an unmapped object (open)
 
-**Found by** the maps tester. A regression of `c9ab4fe8`, the fix of [a key that `putAll` lost](new-put-all-loses-dotted-key.md).
+**Found by** the maps audit. A regression of `c9ab4fe8`, the fix of [a key that `putAll` lost](new-put-all-loses-dotted-key.md).
 
 `$` is `ctx._source`. The row was sent as `{"box": {"size.width": 7}}`, `box.size.width` is mapped, `raw` has `enabled: false`, and `params.defaults`
 is `{"size.width": 0}`. Each script starts with `def m = [:]; m.putAll(params.defaults); m.putAll($.box);`. The expected results follow from Java's
@@ -22,4 +22,4 @@ A fix could answer 400 if the first run reads a key that `putAll` has cancelled 
 **`c9ab4fe8` stays** because it corrects more scripts than it breaks. On nested rows, 3,473 of 20,000 scripts became right. On dotted rows, 1,226 of
 20,000 became wrong, and those were also wrong before `37acae85`.
 
-**Test.** `test_stored_value_overrides_the_default` in `tests/known_issues/test_script_put_all.py`, an expected failure.
+**Test.** `test_stored_value_overrides_the_default` in `tests/known_issues/test_script_put_all.py`, an expected failure until `153a0402` removed that file.

@@ -1,6 +1,6 @@
 # A pause of 2.5 s used up all retries of the official clients, and ended pgsync
 
-**Found by** the client tester, with real pgsync and the documented settings; `dd3df4c` has it too.
+**Found by** the client audit, with real pgsync and the documented settings; `dd3df4c` has it too.
 
 **Cause.** For 300 ms after a pause, a node refuses every write, because it may have waited in a socket. The clients repeat a 503 three times without a delay, so all four attempts fell into that period.
 

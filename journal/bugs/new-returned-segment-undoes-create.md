@@ -1,6 +1,6 @@
 # After a rolling upgrade, a returned segment undid an acknowledged write
 
-**Found by** a tester of the seal markers. `dd3df4c` sealed a log without its lost last segment, acknowledged a `_create` of that segment's row, and drained to an upgraded standby.
+**Found by** an audit of the seal markers. `dd3df4c` sealed a log without its lost last segment, acknowledged a `_create` of that segment's row, and drained to an upgraded standby.
 That node was killed before its first flush, and the segment was put back. After the restart the row had its old value, and health was green.
 
 **Cause.** A standby's takeover recorded only the ends of the epochs from its own replay point on. The next cold takeover read an earlier epoch without a recorded end, and so replayed the segment.

@@ -1,6 +1,6 @@
 # A small bulk of scripts stalled other indexes' reads for seconds
 
-**Found by** the fields tester. With 9,000 objects below `stats`, 50 items of `ctx._source.stats.views += 1` took 16 s of CPU, and a `GET` of another index 11 s.
+**Found by** the fields audit. With 9,000 objects below `stats`, 50 items of `ctx._source.stats.views += 1` took 16 s of CPU, and a `GET` of another index 11 s.
 
 **Cause.** The prediction built the sample of a member in quadratic time, for each item, on a thread that serves connections. That held for fields before, and for objects since
 [the samples have those](new-script-adds-to-empty-container.md).

@@ -1,6 +1,6 @@
 # Pages by a large `scaled_float` skipped rows or never ended
 
-**Found by** the search tester. It showed with a factor of 100 and tied values near 3.6e13.
+**Found by** the search audit. It showed with a factor of 100 and tied values near 3.6e13.
 
 **Cause.** Between 2^51 and 2^52, dividing the scaled integer and scaling it again can give its neighbor.
 

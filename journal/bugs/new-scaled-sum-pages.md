@@ -1,6 +1,6 @@
 # Paging by a large `scaled_float` sum never ended
 
-The clients tester found it: with `mode: sum` near 1e14, `search_after` returned the same rows forever.
+The clients audit found it: with `mode: sum` near 1e14, `search_after` returned the same rows forever.
 
 **Cause.** Rows sorted by the exact integer sum, but a hit shows a double, which read back as a lower integer.
 

@@ -1,6 +1,6 @@
 # A 17-digit `scaling_factor` changed when the catalog was read again
 
-**Found by** the operator tester: after a restart, `term` queries missed a row's own value.
+**Found by** the operator audit: after a restart, `term` queries missed a row's own value.
 
 **Cause.** `serde_json` does not round such numbers correctly by default.
 

@@ -16,7 +16,7 @@ from 9.0 to 1.4 s, against 28 ms for `dd3df4c`.
 - A file logs its removals, and caches the live count of each list of at least 256 postings with the log's length. A search probes the list for
   the removals since then, or counts it again if that is cheaper. The cache has no lock, and serves older snapshots too.
 
-Pinned snapshots sampled at first, and the apps tester found that a `_delete_by_query` with `max_docs` then chose other rows than the same search. Those
+Pinned snapshots sampled at first, and the apps audit found that a `_delete_by_query` with `max_docs` then chose other rows than the same search. Those
 pinned at cluster version 3 are now exact too (`pinned_snapshot_has_the_scores_of_a_plain_search`). One that is far behind the cached counts reads the postings of its words.
 
 **Tests.** `repeated_exact_count_reads_only_the_new_removals`, `first_search_of_a_file_has_the_exact_token_count_within_its_time_slice`,

@@ -1,6 +1,6 @@
 # Pages by `_score` repeated or skipped rows across a flush
 
-The clients tester found it: without any write, `search_after` on `[_score, _id]` repeated up to 369 of 4,000 matches.
+The clients audit found it: without any write, `search_after` on `[_score, _id]` repeated up to 369 of 4,000 matches.
 
 **Cause.** With dead entries, a document frequency is sampled at positions that depend on the files. The cursor is the raw score.
 

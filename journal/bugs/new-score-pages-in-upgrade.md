@@ -1,6 +1,6 @@
 # Pages by score skipped rows during a rolling upgrade
 
-**Found by** the search tester. With old and new replicas, `search_after` on `[_score, _id]` skipped 18-72% of the matches.
+**Found by** the search audit. With old and new replicas, `search_after` on `[_score, _id]` skipped 18-72% of the matches.
 
 **Cause.** The [fix for pages across a flush](new-score-pages-across-flush.md) made new replicas count document frequencies that old ones sample.
 

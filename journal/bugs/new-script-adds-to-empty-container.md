@@ -1,6 +1,6 @@
 # A script in a bulk could not add the first value to an empty list or object
 
-**Found by** the clients tester. With the row `{"tags": []}`, `ctx._source.tags.add('sale')` got 400 at each repetition. `_update` applied it.
+**Found by** the clients audit. With the row `{"tags": []}`, `ctx._source.tags.add('sale')` got 400 at each repetition. `_update` applied it.
 
 **Cause.** The [prediction](new-script-field-from-row.md) runs on samples of the mapped fields, which had neither an empty list nor an object without fields. It ignored the failed write into that value, so the row was not read and no field was mapped.
 

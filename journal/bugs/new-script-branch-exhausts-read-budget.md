@@ -1,6 +1,6 @@
 # Bulks of a script with an unused branch got 429 on an idle node
 
-**Found by** the shop tester. Eight clients sent 5,000 scripts each, whose unused branch sets an unmapped field.
+**Found by** the shop audit. Eight clients sent 5,000 scripts each, whose unused branch sets an unmapped field.
 
 **Cause.** Since the fix of ANSWER-2, each such bulk read its whole rows, and failed if the response budget was in use.
 

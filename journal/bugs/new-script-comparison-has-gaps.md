@@ -13,11 +13,11 @@
 
 **Tests.** `script_beyond_the_limits_of_the_dry_run_is_refused_before_a_new_field_of_its_object` and `script_is_refused_if_a_later_item_changes_the_keys_that_it_copies_to_an_unindexed_object`. Both failed before the fix.
 
-**Regression.** The fields tester found that plain increments got 429 or 409: 441 of 1,000 on rows of 60 KB, and all of them if a new object with `dynamic` caused a second read, whose sources have more members.
+**Regression.** The fields audit found that plain increments got 429 or 409: 441 of 1,000 on rows of 60 KB, and all of them if a new object with `dynamic` caused a second read, whose sources have more members.
 Only a row with a dotted key is now compared: in its stored source, in one of its items so far, or as a literal or computed key of their scripts.
 `script_without_a_dotted_key_is_not_refused_for_a_later_field` fails without that.
 
-**A later script of the row.** The same tester found that an earlier script stored a key nested, which the hash ignores, and that a script after the new field then deleted the row. The later scripts of a compared row
+**A later script of the row.** The same audit found that an earlier script stored a key nested, which the hash ignores, and that a script after the new field then deleted the row. The later scripts of a compared row
 are now compared too. `script_is_refused_if_it_sees_a_key_that_an_earlier_script_has_nested_too_early` fails without that.
 
 **A `noop`, and a script after the field.** The hash omitted the operation, so a `noop` could become an update. It now tells a written row from an unchanged one.

@@ -1,6 +1,6 @@
 # A script could not add a field within an array, or one computed from its row
 
-**Found by** the apply tester: `ctx._source.offers[0].seller = 'bob'` got 400 under `dynamic: true`. The shop tester showed the same for `ctx._source.count = ctx._source.tags.size()`.
+**Found by** the apply audit: `ctx._source.offers[0].seller = 'bob'` got 400 under `dynamic: true`. The shop audit showed the same for `ctx._source.count = ctx._source.tags.size()`.
 
 **Cause.** The gateway reads the row only if a run on sample values sets an unmapped field. Samples are no arrays, and a statement that failed on them was skipped.
 

@@ -1,6 +1,6 @@
 # A script could not add a field by its dotted key
 
-**Found by** the apply tester. `ctx._source['stats.clicks'] = 1` got 400 under `dynamic: true`, a regression of the LOSS-14 fix.
+**Found by** the apply audit. `ctx._source['stats.clicks'] = 1` got 400 under `dynamic: true`, a regression of the LOSS-14 fix.
 
 **Cause.** A prediction ignores removals, so it kept both spellings. That document was invalid, and no dry run started.
 

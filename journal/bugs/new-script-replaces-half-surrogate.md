@@ -1,6 +1,6 @@
 # A script replaced half of a surrogate pair beside the value that it changed
 
-**Found by** looking in scripts for the mistake that the clients tester had reported for patches. `ctx._source.m.n++` turned a sibling `"cut\ud83d"` into `"cut\ufffd"`.
+**Found by** looking in scripts for the mistake that the clients audit had reported for patches. `ctx._source.m.n++` turned a sibling `"cut\ud83d"` into `"cut\ufffd"`.
 
 **Cause.** A script's strings are UTF-8, and a changed member is written again from them.
 

@@ -1,6 +1,6 @@
 # The aggregation results of open scrolls were outside the budgets
 
-**Found by** the budget tester. 195 scrolls held 1,541 MiB on a node of 1 GiB.
+**Found by** the budget audit. 195 scrolls held 1,541 MiB on a node of 1 GiB.
 
 **Cause.** A scroll kept them until its second page, and charged only its request.
 

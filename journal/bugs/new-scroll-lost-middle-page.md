@@ -1,6 +1,6 @@
 # A client that keeps the first scroll id misses a lost page (open)
 
-**Found by** the scrolls tester: the response with page 6 was lost with its connection, and the client ended with 90 of 100 rows and no error, as on `dd3df4c`.
+**Found by** the scrolls audit: the response with page 6 was lost with its connection, and the client ended with 90 of 100 rows and no error, as on `dd3df4c`.
 
 **Cause.** The first id always advances.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a first scroll id skips a page after a pause
 
-**Found by** the scrolls tester: with one `dd3df4c` member, a request timed out while the scroll's node was paused, and its repetition got an empty page.
+**Found by** the scrolls audit: with one `dd3df4c` member, a request timed out while the scroll's node was paused, and its repetition got an empty page.
 The client had 10 of 15 rows in 9 of 9 trials, and in 0 of 6 without an old member.
 
 **Cause.** The round trip that keeps the request from a paused node is `Call::AllocateRequestId`, which needs cluster version 3.

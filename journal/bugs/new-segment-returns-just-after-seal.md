@@ -12,7 +12,7 @@
 
 ## Fixed: recent segments that return with their original date while an owner runs
 
-**Found by** the storage tester, on a versioned MinIO bucket. The takeover followed the write by 24 s, and the segment was undeleted 20 s later. Health stayed green with 1 of 31 rows.
+**Found by** the storage audit, on a versioned MinIO bucket. The takeover followed the write by 24 s, and the segment was undeleted 20 s later. Health stayed green with 1 of 31 rows.
 
 **Cause.** An original date says nothing about the time of the return, and most takeovers follow the last write within 60 s. The test of the first fix waited 120 s.
 

@@ -1,6 +1,6 @@
 # A change of settings was applied twice, and undid a later one
 
-**Found by** the second catalog tester, also on dd3df4c. After a lost reply, `gc_deletes` fell back from 2 h to 1 s, and a cancelled split started again.
+**Found by** the second catalog audit, also on dd3df4c. After a lost reply, `gc_deletes` fell back from 2 h to 1 s, and a cancelled split started again.
 
 **Cause.** The gateway repeats an unanswered request, and unlike other catalog changes this one had no token.
 

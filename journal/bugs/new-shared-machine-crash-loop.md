@@ -1,6 +1,6 @@
 # An index was not quarantined if the enforced memory limit exceeded `--memory-mib`
 
-**Found by** the disk tester. A node with `--memory-mib=128` was killed at 512 MiB at each of 8 starts. It was a regression of [an earlier fix](new-kills-quarantine-serving-index.md).
+**Found by** the disk audit. A node with `--memory-mib=128` was killed at 512 MiB at each of 8 starts. It was a regression of [an earlier fix](new-kills-quarantine-serving-index.md).
 
 **Cause.** The mark was removed 0.5 s after the heap had passed the configured limit, although the index's open was still growing it.
 

@@ -1,6 +1,6 @@
 # Equally slow disks made a standby unhealthy
 
-**Found** from a tester's untried lead. With disk jobs of 3 s on all nodes, 4 of 4 simulated seeds had a diagnosis.
+**Found** from an audit's untried lead. With disk jobs of 3 s on all nodes, 4 of 4 simulated seeds had a diagnosis.
 
 **Cause.** A standby writes each flushed file after its owner has, so it has a backlog while the owner has none. The rule for download lag took that for a fault of the standby.
 

@@ -1,6 +1,6 @@
 # Equally slow downloads stop writes if every node is a standby (open)
 
-**Found by** the handover tester, with three shards on three nodes, `--memtable-mib=2` and continuous bulks. While every GET of a table file took 5 s longer, writes got 429 for 10-18 s at a time, and for 15-17 s on `dd3df4c`.
+**Found by** the handover audit, with three shards on three nodes, `--memtable-mib=2` and continuous bulks. While every GET of a table file took 5 s longer, writes got 429 for 10-18 s at a time, and for 15-17 s on `dd3df4c`.
 With 2 s, the longest stop was 0.5 s. Nothing is lost. Health also [named missing objects](new-replaced-file-reported-missing.md), which is fixed.
 
 **Cause,** from reading the code. A standby's backlog refuses the index's writes until the standby is [diagnosed](new-shared-slow-downloads.md). A backlog is a symptom only of one node, or of at most a quarter of all,

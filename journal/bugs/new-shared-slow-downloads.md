@@ -4,11 +4,11 @@
 
 **Cause.** Only a standby downloads flushed files, so it has a backlog while its owner has none. The rule for download lag took that for a fault of the standby.
 
-**First attempt, undone.** A standby with a backlog had a peer repeat a read that was 0.75 s overdue, and its pressure was no symptom if that one was as late. The failover tester then stopped all writes of an index, with
+**First attempt, undone.** A standby with a backlog had a peer repeat a read that was 0.75 s overdue, and its pressure was no symptom if that one was as late. The failover audit then stopped all writes of an index, with
 green health: its standby could not download at all, while the peers needed 1.2 s. That is worse than the wrong diagnosis.
 
 **Second attempt, undone.** The standby timed the peer's read, and its pressure was no symptom while that took 0.75-10 s and its own oldest read was at most 3 times as old and 3 s older.
-The standby stayed healthy, so its backlog kept refusing the index's writes. With a delay of 8 s, the failover tester had about 400 writes acknowledged and 36 refused, in stops of over 8 s, against 601 and 0 before.
+The standby stayed healthy, so its backlog kept refusing the index's writes. With a delay of 8 s, the failover audit had about 400 writes acknowledged and 36 refused, in stops of over 8 s, against 601 and 0 before.
 The wrong diagnosis costs one failover of under 1 s. A fix has to remove the standby's admission pressure as well.
 
 **Tests.** `known_issue_equally_slow_downloads_make_a_standby_unhealthy`. The first attempt's regression is covered by `test_writes_continue_if_only_the_standby_cannot_download_from_a_slow_store` and

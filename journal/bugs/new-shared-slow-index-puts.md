@@ -1,6 +1,6 @@
 # A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)
 
-**Found by** the handover tester, with one shard on three nodes. Every node's PUTs below `indexes/` took 2.5 s, and its others were prompt. 3 of 9 bulks got 503. With a split, no write succeeded in 70 s.
+**Found by** the handover audit, with one shard on three nodes. Every node's PUTs below `indexes/` took 2.5 s, and its others were prompt. 3 of 9 bulks got 503. With a split, no write succeeded in 70 s.
 If all PUTs take 2.5 s, the split fails 2 of 12 bulks. Nothing is lost, and `dd3df4c` does the same.
 
 **Cause.** Only an owner has PUTs below `indexes/`, so [it is diagnosed as slow](new-shared-slow-wal-puts.md). Without the shard its symptom ends, and it is in hold-down when its successor is diagnosed.

@@ -1,6 +1,6 @@
 # A template with `date_nanos` or an `ip` multi-field is refused (unsupported)
 
-**Found by** the scrolls tester, with a reduced copy of Data Prepper's template for traces. `dd3df4c` refuses both too.
+**Found by** the scrolls audit, with a reduced copy of Data Prepper's template for traces. `dd3df4c` refuses both too.
 
 **Cause.** `date_nanos` is neither supported nor [stored-only](new-stored-only-fields.md). A stored-only multi-field becomes an object, which `fields` cannot hold.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a coordinator's drain on a slow store stops requests (open)
 
-**Found by** the drains tester. GETs of `cluster/state` took 1.3 s, PUTs 0.6 s, and a coordinator of `dd3df4c` drained. Requests stopped for up to 31 s.
+**Found by** the drains audit. GETs of `cluster/state` took 1.3 s, PUTs 0.6 s, and a coordinator of `dd3df4c` drained. Requests stopped for up to 31 s.
 
 **Cause,** from reading. The old node's `CANDIDACY_DELAY` is shorter than the other nodes' GETs, so it wins again and resigns again.
 The [confirmation through the coordinator](new-upgrade-gateway-without-store.md) adds a regression: the release waits for its stored states, and the first election took 5-8 s instead of 2 s in 11 of 16 runs.

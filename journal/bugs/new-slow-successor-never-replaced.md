@@ -1,6 +1,6 @@
 # A new coordinator never replaced an owner that could not write to its index
 
-**Found by** the nodes tester, as a gap in [an earlier fix](new-storeless-owner-never-replaced.md). The coordinator was killed while the PUTs of its shard's standby failed only below `indexes/`. The index stayed red beside three healthy nodes.
+**Found by** the nodes audit, as a gap in [an earlier fix](new-storeless-owner-never-replaced.md). The coordinator was killed while the PUTs of its shard's standby failed only below `indexes/`. The index stayed red beside three healthy nodes.
 
 **Cause.** That node's probes succeeded, so it was diagnosed as slow. Only for an owner without the store did the planner not await the shard's size.
 

@@ -1,6 +1,6 @@
 # A takeover whose requests each take 1 s is not interrupted (open)
 
-**Found** from a tester's lead, in the simulation. One node's requests below `indexes/` were delayed by 1 s. As an owner it was replaced after 3.0-3.8 s.
+**Found** from an audit's lead, in the simulation. One node's requests below `indexes/` were delayed by 1 s. As an owner it was replaced after 3.0-3.8 s.
 If it took a shard over after a kill or in a drain before it had a diagnosis, writes were slow for 8-11 s.
 
 **Cause.** A takeover is a series of requests. Each stays below the 1.5 s that blocks an owner, and the reads between its PUTs restart the confirmation of slow PUTs. The diagnosis follows the takeover.

@@ -1,11 +1,11 @@
 # Other clients' new fields starve a small bulk
 
-The scripts tester found that 590 KB of scripts on large rows got 503 after 30 s while another client added unrelated fields, a regression of 4dce815.
-The bulks tester found the same for 1 MB with generated ids on a slow peer link.
+The scripts audit found that 590 KB of scripts on large rows got 503 after 30 s while another client added unrelated fields, a regression of 4dce815.
+The bulks audit found the same for 1 MB with generated ids on a slow peer link.
 
 **Cause.** Only a body of 1 MiB or more kept its parse after an unrelated change. A dry run costs the size of the rows, though, and each parse generates other ids, which discards a staged upload.
 
-**Fix.** Every bulk keeps its parse. The testers' scripts now commit in 3.1 s and 1.9 s on a debug build.
+**Fix.** Every bulk keeps its parse. The audits' scripts now commit in 3.1 s and 1.9 s on a debug build.
 
 **Test.** `small_bulk_keeps_its_generated_keys_after_an_unrelated_field`.
 

@@ -1,6 +1,6 @@
 # Small differences in limits, aliases and options
 
-**Found by** the shop tester.
+**Found by** the shop audit.
 
 **Cause.** Three limits counted something other than what the docs name, and no case of the differential test had the other inputs.
 

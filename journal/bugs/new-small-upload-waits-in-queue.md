@@ -1,6 +1,6 @@
 # A staged batch of one row waited 10 s behind a queued large upload
 
-**Found by** the write path tester. It was a regression of [the shared limit of uploads](new-uploads-of-many-indexes-starve.md).
+**Found by** the write path audit. It was a regression of [the shared limit of uploads](new-uploads-of-many-indexes-starve.md).
 
 **Cause.** The semaphore is fair, so a third large upload reserved the capacity that was meant for small ones.
 

@@ -1,6 +1,6 @@
 # Five unlisted differences from OpenSearch in writes and reads
 
-The core and clients testers found them. `""` in a number did not get its `null_value`. A request's `dynamic_templates` preceded those of an
+The core and clients audits found them. `""` in a number did not get its `null_value`. A request's `dynamic_templates` preceded those of an
 `_index_template`. A nested `_source` filter turned half of a surrogate pair into U+FFFD. A bulk to an alias without a write index failed as
 a whole. A change by query ignored `ignore_unavailable`.
 

@@ -1,6 +1,6 @@
 # A pause of 1.5 s ended exports and scrolls
 
-Found by an operator tester. A cursor got 400 "is not open" during the pause, and worked afterward.
+Found by an operator audit. A cursor got 400 "is not open" during the pause, and worked afterward.
 
 **Cause.** A snapshot counted as lost once its node was no member, but a paused process returns with its pins.
 

@@ -1,12 +1,12 @@
 # A sole voter answered stale reads after a pause with a stopped clock
 
-**Found by** the lease tester. The only node was paused with its clock, and another took over and acknowledged a write. On resuming, the first
+**Found by** the lease audit. The only node was paused with its clock, and another took over and acknowledged a write. On resuming, the first
 answered 32 of 32 GETs with the old value, with a healthy store and no partition.
 
 **Cause.** Without another voter, the coordinator confirmed each request for a view at once.
 
 **Fix.** While a record without another voter may be in effect, only a GET of the lease record that started after the request confirms it. GETs
-overlap, one per 10 ms. The tester's idea of trusting the clock while that GET fails was rejected, because a store fault would bring the bug back.
+overlap, one per 10 ms. The audit's idea of trusting the clock while that GET fails was rejected, because a store fault would bring the bug back.
 In the model without clocks, any node may now replace a sole voter at any moment. It holds for 2 nodes and 6 record versions and for 3 and 4
 (71 million states), and has a stale read without the rule.
 
@@ -25,5 +25,5 @@ Measured on one node with a store whose GETs take 10-30 ms, alternately, at a lo
 | Store GETs per second at that rate | 0 | 89-93 |
 | Single writes, p50 | 60-66 ms | 58-62 ms |
 
-**A later correction.** The election tester showed that GETs of 1.2 s failed every read, with green health. A sole voter now waits up to 10 s for its GET, and spreads the
+**A later correction.** The election audit showed that GETs of 1.2 s failed every read, with green health. A sole voter now waits up to 10 s for its GET, and spreads the
 overlapping ones. `sole_voter_answers_while_each_get_takes_two_seconds` failed before.

@@ -1,6 +1,6 @@
 # Sorted scrolls deadlocked on their budget
 
-**Found by** the budget tester. 120 admitted scrolls on a node of 1 GiB all got 429 for as long as their clients retried.
+**Found by** the budget audit. 120 admitted scrolls on a node of 1 GiB all got 429 for as long as their clients retried.
 
 **Cause.** Each doubled its read-ahead and failed if that did not fit, so none finished and released memory.
 

@@ -1,13 +1,13 @@
 # A split deleted segments that a red shard had reported
 
-**Found by** the logs tester. A shard was red for 8 segments that had been put back after its seal. A split deleted them, and the index was green without their rows.
+**Found by** the logs audit. A shard was red for 8 segments that had been put back after its seal. A split deleted them, and the index was green without their rows.
 
 **Cause.** The children do not check their parent's log, and its collection keeps only seals.
 
 **Fix.** A split does not close the parents while an owner reports a failure.
 
 That was not enough, in three ways:
-- The operator tester restarted the owner while the split waited. The new owner reports nothing until its second check, so the split went on, and all 30 segments were deleted.
+- The operator audit restarted the owner while the split waited. The new owner reports nothing until its second check, so the split went on, and all 30 segments were deleted.
 - A segment that returned just before the split, or at any time after it, was deleted without a report.
 - The split also deleted an [aborted PUT over a seal](new-aborted-put-overwrites-seal.md). Its position was then free, and a paused former owner could have appended there.
 

@@ -1,6 +1,6 @@
 # A split with many remembered deletes exhausted the node's memory
 
-**Found by** a tester as a lead, and confirmed by a developer. A shard with 300,000 remembered deletes split into 256, and its node grew from 0.3 to 4.7 GiB.
+**Found by** an audit as a lead, and confirmed by a developer. A shard with 300,000 remembered deletes split into 256, and its node grew from 0.3 to 4.7 GiB.
 
 **Cause.** Each child allocated about 50 bytes per row id of its parent: for the key table, the state column, the undo pointers, the free list and the buffers of its load. The limit of the factor counts only live rows.
 

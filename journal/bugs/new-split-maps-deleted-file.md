@@ -1,6 +1,6 @@
 # A child of a split got the content of a deleted file
 
-**Found by** the budget tester, in a plain split: `cannot open file: size is 114336 bytes, expected 2157692`.
+**Found by** the budget audit, in a plain split: `cannot open file: size is 114336 bytes, expected 2157692`.
 
 **Cause.** Shards share a mapping by its inode number. Since [files are copied into memory](loss-16-altered-cache.md), the copy of a small file no longer keeps its inode, so the
 file system reused the number while the copy was still in use.

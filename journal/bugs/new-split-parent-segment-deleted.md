@@ -1,6 +1,6 @@
 # After an upgrade, a segment that returned to a split parent's log was deleted
 
-**Found by** a tester of the seal markers. `dd3df4c` sealed a log without its lost last segment and split the index. The segment was put back after the upgrade. The coordinator deleted it, and health stayed green.
+**Found by** an audit of the seal markers. `dd3df4c` sealed a log without its lost last segment and split the index. The segment was put back after the upgrade. The coordinator deleted it, and health stayed green.
 
 **Cause.** `dd3df4c` writes a manifest without `ancestors[].epoch_ends`, and no takeover restored them. The first child and the coordinator skip an ancestor without them.
 

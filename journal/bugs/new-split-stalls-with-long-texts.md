@@ -1,6 +1,6 @@
 # A wide split of an index with long texts stalled writes, or did not end
 
-**Found by** the scores tester. It was a regression of the [exact statistics](new-score-cursors-starve-searches.md). With 200,000 texts of 100-400 tokens
+**Found by** the scores audit. It was a regression of the [exact statistics](new-score-cursors-starve-searches.md). With 200,000 texts of 100-400 tokens
 and 4,000 replacements/s, a split into 64 took 78-139 s of CPU instead of 7, and a write waited 10 s.
 
 **Cause.** Each child summed the token counts from all postings of each shared file, including those that the parent wrote meanwhile.

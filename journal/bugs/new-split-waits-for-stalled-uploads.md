@@ -1,6 +1,6 @@
 # A split failed writes beside an owner that could not upload table files (open during an upgrade)
 
-**Found by** the handover tester. One of 3 owners got 503 for its PUTs of table files only. During a split, all writes to the index waited 11 s, and the first got 503.
+**Found by** the handover audit. One of 3 owners got 503 for its PUTs of table files only. During a split, all writes to the index waited 11 s, and the first got 503.
 
 **Cause.** A closed parent takes no writes until its final flush. It exerts no admission pressure, so its upload counted as stalled only after 10 s, which is the write timeout too.
 

@@ -1,6 +1,6 @@
 # Each restart of all nodes made the next one slower
 
-**Found by** a tester, as an unconfirmed lead. It repeats with five nodes whose peer links pass one proxy, killed 3 s after each recovery: over 24 restarts, the time until green rose from
+**Found by** an audit, as an unconfirmed lead. It repeats with five nodes whose peer links pass one proxy, killed 3 s after each recovery: over 24 restarts, the time until green rose from
 2.4 s to about 11 s, and once to 73 s. An earlier attempt without the proxy had shown no trend.
 
 **Cause.** A coordinator first deletes registrations after 2 minutes, so shorter terms accumulate them. In an election, every node pings every registered process, and

@@ -1,6 +1,6 @@
 # During an upgrade, a stale upsert gets the wrong error type (open)
 
-**Found by** the imports tester, with one node of `dd3df4c`, one new gateway and no concurrent request. A bulk had a delete with external version 5, an upsert with version 4 and a new field,
+**Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. A bulk had a delete with external version 5, an upsert with version 4 and a new field,
 and a mapped upsert with version 6. 7 of 12 stale upserts got 409 `concurrent_modification_exception` instead of `version_conflict_engine_exception`.
 The rows are correct, but a client that ignores replays by their error type reports a failure.
 

@@ -1,6 +1,6 @@
 # The unanswered requests of one index used up the hedges of all
 
-**Found by** the nodes tester, as a regression of [the budget for hedges](new-hedges-saturate-store.md). While the store answered no PUT of one index, a lost request of another stopped its writes for up to 13 s.
+**Found by** the nodes audit, as a regression of [the budget for hedges](new-hedges-saturate-store.md). While the store answered no PUT of one index, a lost request of another stopped its writes for up to 13 s.
 
 **Cause.** All indexes had one balance, and the stalled requests took each hedge as soon as it was earned.
 

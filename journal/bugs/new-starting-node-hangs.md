@@ -1,6 +1,6 @@
 # A node that started during a store outage accepted connections and answered none
 
-**Found by** the history tester, also on `dd3df4c`. Neither a write nor the readiness check got a response until the store was back, so a client tried another node only after its own timeout.
+**Found by** the history audit, also on `dd3df4c`. Neither a write nor the readiness check got a response until the store was back, so a client tried another node only after its own timeout.
 
 **Cause.** The node listened before it probed the store and loaded the cluster's identity, which are retried without a limit.
 

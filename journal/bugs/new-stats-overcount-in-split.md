@@ -1,6 +1,6 @@
 # `_stats` counted rows twice at the switch of a split
 
-Found by an operator tester: 1,494 for 1,000 rows.
+Found by an operator audit: 1,494 for 1,000 rows.
 
 **Cause.** The status listed the children, while their sizes were read from the parent with the same number.
 

@@ -1,6 +1,6 @@
 # `_stats` reported a partial count as complete after a restart
 
-Found by the requests tester: while shards opened, 3,000 rows were reported as 0 with `_shards.failed: 0`.
+Found by the requests audit: while shards opened, 3,000 rows were reported as 0 with `_shards.failed: 0`.
 
 **Cause.** Only a shard without an owner counted as failed.
 

@@ -1,6 +1,6 @@
 # A store with many slow PUTs hid one node's PUT fault (open)
 
-**Found by** the nodes tester, as a regression of [the rule for erratic clients](new-random-slow-store.md). While 25% of all PUTs took 0.3 s longer, a node whose WAL PUTs hung stopped writes for 12 s,
+**Found by** the nodes audit, as a regression of [the rule for erratic clients](new-random-slow-store.md). While 25% of all PUTs took 0.3 s longer, a node whose WAL PUTs hung stopped writes for 12 s,
 and one with 80% of its PUTs delayed by 2 s had no diagnosis for over 20 s.
 
 **Cause.** Every node was erratic. The healthy ones reported 3 s as their slowest PUT, and the faulty one its quickest as the median.

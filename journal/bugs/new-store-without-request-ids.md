@@ -1,6 +1,6 @@
 # Nodes refused a store that had stopped sending request ids
 
-**Found by** the store tester. After `freshdex store` was rolled back to dd3df4c, health stayed red until the nodes restarted.
+**Found by** the store audit. After `freshdex store` was rolled back to dd3df4c, health stayed red until the nodes restarted.
 
 **Cause.** Once an endpoint had sent `x-amz-request-id`, it was required forever.
 

@@ -5,14 +5,14 @@ A sort with `unmapped_type` did not sort. Other queries and aggregations got a 4
 
 **Cause.** A template stores such a field as a disabled object, which has no field for a pattern to match.
 
-**First attempt.** All of these became a 400 for every disabled object, unless an `exists` also covered a searchable field. The pages tester
+**First attempt.** All of these became a 400 for every disabled object, unless an `exists` also covered a searchable field. The pages audit
 showed both mistakes: a user's own `enabled: false` got errors that OpenSearch does not give, and `_delete_by_query` with `must_not: exists: client`
 still deleted a row that had only `client.ip`. Patterns of `multi_match`, `docvalue_fields` and the targets of `copy_to` missed the values too.
 
 **Fix.** The disabled object gets the property `_stored_only`, with the names of the original's descendants. Every release ignores the properties
 of a disabled object, so no format changes. A name or pattern that covers a marked path is a 400.
 
-**Older indexes.** The scrolls tester showed that `_delete_by_query` with `must_not: exists: geoip` still deleted a row with `geoip.ip` in an index or export
+**Older indexes.** The scrolls audit showed that `_delete_by_query` with `must_not: exists: geoip` still deleted a row with `geoip.ip` in an index or export
 from `dd3df4c`, which has no marker, and that the test no longer covered such a mapping. A request that disables an object now leaves a trace in the schema
 (`dynamic`, which has no effect in a disabled object). A change by query that covers a disabled object with neither that trace nor a marker is a 400.
 A search is a 400 if the current templates make that path stored-only.
@@ -22,13 +22,13 @@ shipper that installs its template at each start would have failed after the upg
 that `copy_to`, which every release applies alike. Where no copy is made (an unmapped target, a dynamic template below a `nested` field, an older index),
 a change by query that searches the target is a 400. So is one with `*` in `multi_match`.
 
-**Three further deletes.** The fields tester found that the guard took `{name}` in a target literally, and knew no multi-fields of an unmapped target. Such a target now covers each field that it can name,
+**Three further deletes.** The fields audit found that the guard took `{name}` in a target literally, and knew no multi-fields of an unmapped target. Such a target now covers each field that it can name,
 and the multi-fields that a value would add. Sending back the result of `GET _mapping` also left the trace of a user's own object, after which the templates were not read.
 They now decide for each object that has ever lacked that trace.
 
 **Without the template.** Such a request still ended the guard, because it equaled the documented remedy. Repeating a disabled object now leaves no trace, and the remedy is an explicit `dynamic: false`,
 which no derived mapping has and which an export keeps. An unmarked object has also lost its `copy_to`, so a change with `must_not` is a 400 if it searches a target of the mapping's other fields.
-The fields tester then deleted the wrong row through `min_score`, through `sort` with `max_docs`, and after adding the documented marker, which has no `copy_to`. Those are now refused too, as is `knn`.
+The fields audit then deleted the wrong row through `min_score`, through `sort` with `max_docs`, and after adding the documented marker, which has no `copy_to`. Those are now refused too, as is `knn`.
 An added marker differs from a template's by its missing `type`. `change_by_query_does_not_select_by_a_target_that_may_lack_values` fails without the fix.
 A marker survives `PUT _mapping`, a new index and a restore. A new index that is created with an unmarked mapping has the user's own disabled object, as in OpenSearch.
 

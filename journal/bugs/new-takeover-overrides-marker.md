@@ -1,6 +1,6 @@
 # A standby's takeover overrode a seal marker, and a restart reverted a write
 
-**Found by** the epochs tester, as a regression of [recording skipped ends](new-returned-segment-undoes-create.md). A segment replaced a marked seal while `dd3df4c` owned the shard, which then drained to an upgraded standby.
+**Found by** the epochs audit, as a regression of [recording skipped ends](new-returned-segment-undoes-create.md). A segment replaced a marked seal while `dd3df4c` owned the shard, which then drained to an upgraded standby.
 Health stayed green. The segment was deleted, or a restart replayed it and reverted an acknowledged `_create`.
 
 **Cause.** `list_unrecorded_ends` recorded an end behind that segment, and a recorded end overrides the marker.

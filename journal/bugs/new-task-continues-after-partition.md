@@ -1,6 +1,6 @@
 # A task that was reported as ended changed rows after a partition
 
-Found by the requests tester: up to 8,000 rows were deleted after `_cancel` had returned 200 and the task 404.
+Found by the requests audit: up to 8,000 rows were deleted after `_cancel` had returned 200 and the task 404.
 
 **Cause.** The task checked its node's membership only before it submitted a batch. The gateway sent queued and aborted batches after the
 node had rejoined.

@@ -1,6 +1,6 @@
 # A node that had just restarted answered a change by query with "its node was removed"
 
-Observed by the upgrade tester, without a script.
+Observed by the upgrade audit, without a script.
 
 **Cause.** A task ends once its node is absent from any revision since its start. It took that start from a list of members that
 could still lack the new process.

@@ -1,6 +1,6 @@
 # A throttled task that was reported as ended resumed after restarts
 
-Found by the requests tester: the task's node was partitioned for 3 s, the other nodes restarted, and the task then deleted every row.
+Found by the requests audit: the task's node was partitioned for 3 s, the other nodes restarted, and the task then deleted every row.
 
 **Cause.** Nodes keep absences in memory, and the task did not ask about them while it was throttled.
 

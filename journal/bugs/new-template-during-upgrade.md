@@ -1,6 +1,6 @@
 # A template that was created during an upgrade made the older nodes refuse writes
 
-Observed by the upgrade tester: with `replication.type` in a template, nodes of the previous release answered 400 to writes that create its indexes.
+Observed by the upgrade audit: with `replication.type` in a template, nodes of the previous release answered 400 to writes that create its indexes.
 
 **Cause.** A template is stored as text, and each node parses it when it creates an index. An index's definition is stored in parsed form, and is not affected.
 

@@ -1,6 +1,6 @@
 # Truncating an open cache file ended the node with SIGBUS
 
-**Found by** reading, and reproduced by the operator tester: after the table files were truncated, the next search ended the node.
+**Found by** reading, and reproduced by the operator audit: after the table files were truncated, the next search ended the node.
 
 **Cause.** Reading a mapped page beyond the end of its file raises SIGBUS.
 

@@ -1,6 +1,6 @@
 # A file that was truncated while a shard loaded aborted the node
 
-**Found by** the disk tester. Row records were truncated while a split loaded its children, and the node ended with SIGABRT. Nothing was lost.
+**Found by** the disk audit. Row records were truncated while a split loaded its children, and the node ended with SIGABRT. Nothing was lost.
 
 **Cause.** The SIGBUS handler gave the loader zeros between its two passes, and an assertion failed.
 

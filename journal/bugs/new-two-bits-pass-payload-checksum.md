@@ -1,6 +1,6 @@
 # Two flipped bits cancelled in a payload's checksum
 
-**Found by** the disk tester. In a file without a copy, a price of 729.35 was read as 329.75, and a patch of another field stored that permanently.
+**Found by** the disk audit. In a file without a copy, a price of 729.35 was read as 329.75, and a patch of another field stored that permanently.
 
 **Cause.** The stored checksum is a sum of words without positions. The in-memory block checksums covered only the entries of a stored segment.
 

@@ -1,6 +1,6 @@
 # Writes that changed no row exhausted a node's memory, also at each restart
 
-**Found by** the upgrade tester, who repeated one bulk of 5 MB of upserts. The node exceeded its memory without a 429, and again at each of five starts, without a quarantine. `dd3df4c` does the same.
+**Found by** the upgrade audit, which repeated one bulk of 5 MB of upserts. The node exceeded its memory without a 429, and again at each of five starts, without a quarantine. `dd3df4c` does the same.
 
 **Cause.** A replica keeps each batch until it is flushed. Freezes and write pressure followed only the memtables, to which noops and conflicts add nothing.
 A takeover then downloaded that log outside the index's allocation account.

@@ -1,6 +1,6 @@
 # A `--memory-mib` that nothing enforces misled the quarantine (partly fixed)
 
-**Found by** the history tester and the disk tester, as the costs of [two](new-kills-quarantine-serving-index.md) [fixes](new-shared-machine-crash-loop.md). Two ordinary kills within 5 s after the heap had passed the option quarantined a busy index for good.
+**Found by** the history audit and the disk audit, as the costs of [two](new-kills-quarantine-serving-index.md) [fixes](new-shared-machine-crash-loop.md). Two ordinary kills within 5 s after the heap had passed the option quarantined a busy index for good.
 Kills by the kernel after those 5 s quarantined nothing.
 
 **Cause.** The node measured only the lowest of its limits, although it knows only of the machine's and the cgroups' that they are enforced.

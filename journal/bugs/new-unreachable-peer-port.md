@@ -1,6 +1,6 @@
 # A node that accepted no peer connection failed searches with green health
 
-**Found by** the operator tester. A node with a wrong `--advertise` joined and owned shards, whose searches got 503 through the other nodes.
+**Found by** the operator audit. A node with a wrong `--advertise` joined and owned shards, whose searches got 503 through the other nodes.
 
 **Cause.** Each lane's connection was opened by the side that sent first. The node opened the coordination lane, so it looked reachable, but never the lanes on which it only answers.
 

@@ -1,6 +1,6 @@
 # An unused branch mapped a field of an object that its bulk added
 
-**Found by** the shop tester. `if (offer != null) offer.price = 0` did not run, but made `offer.price` a `long`.
+**Found by** the shop audit. `if (offer != null) offer.price = 0` did not run, but made `offer.price` a `long`.
 
 **Cause.** The prediction found the field only in the second parse, after the rows were read. Without its row, a script mapped all predicted fields.
 

@@ -1,6 +1,6 @@
 # An empty page that could not be sent ended its scroll
 
-**Found by** the paging tester, as a regression of [closing a scroll after an unsent page](new-scroll-lost-middle-page.md). With a reset just after the request for the empty page,
+**Found by** the paging audit, as a regression of [closing a scroll after an unsent page](new-scroll-lost-middle-page.md). With a reset just after the request for the empty page,
 97 of 1,000 scans got 404 after all their rows.
 
 **Cause.** The node closed the scroll for any unsent page of the first id, although the loss of an empty one skips nothing.

@@ -1,6 +1,6 @@
 # An unused upsert mapped fields in a bulk of very large rows
 
-**Found by** the updates tester. With 20 rows of 6 MiB, the mere value `"script"` in a patch triggered it.
+**Found by** the updates audit. With 20 rows of 6 MiB, the mere value `"script"` in a patch triggered it.
 
 **Cause.** The read dropped the keys beyond about 100 MiB of sources, and their updates mapped all of their values.
 

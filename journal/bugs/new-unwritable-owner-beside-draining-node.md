@@ -1,6 +1,6 @@
 # A draining node did not take the shards of the only other node, which could not write
 
-**Found by** the failover tester. In an idle cluster of 2 nodes and 6 shards, one node's PUTs began to fail only below `indexes/`, and the other one drained.
+**Found by** the failover audit. In an idle cluster of 2 nodes and 6 shards, one node's PUTs began to fail only below `indexes/`, and the other one drained.
 The three shards that were handed over returned, but no write succeeded until the fault ended. `dd3df4c` fails too.
 
 **Cause.** The faulty node had no diagnosis when the drain started, and was the active owner of three shards. The planner removed their draining standbys at once, and gave a draining node no new replica.

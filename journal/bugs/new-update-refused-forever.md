@@ -1,6 +1,6 @@
 # An update that adds a field got 429 at each attempt
 
-**Found by** the history tester, with a dotted key in a scripted upsert, and with an upsert after an outdated external version of a deleted row.
+**Found by** the history audit, with a dotted key in a scripted upsert, and with an upsert after an outdated external version of a deleted row.
 
 **Cause.** The dry run differed from apply: it kept dotted keys, and knew no remembered deletes. Each difference looked like a concurrent write.
 

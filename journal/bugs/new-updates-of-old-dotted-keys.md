@@ -1,6 +1,6 @@
 # Updates erased or missed a dotted key that precedes its mapping
 
-**Found by** the updates tester. A script that changed one field of an object erased another that the row had under an old dotted key; with an array as the nested form, `dd3df4c` kept it. A dotted patch erased an array under such a key if its parent was an array too. `remove` of the full path, `docvalue_fields` and highlights missed such a key, and `remove` did nothing below an array that the script had assigned.
+**Found by** the updates audit. A script that changed one field of an object erased another that the row had under an old dotted key; with an array as the nested form, `dd3df4c` kept it. A dotted patch erased an array under such a key if its parent was an array too. `remove` of the full path, `docvalue_fields` and highlights missed such a key, and `remove` did nothing below an array that the script had assigned.
 
 **Cause.** A script's effect is a patch of whole top-level members, so apply took their unchanged values as patched. The removal of patched values dropped an array whole. Scripts followed only the first dot of a key, and searches stopped at a dotted key.
 

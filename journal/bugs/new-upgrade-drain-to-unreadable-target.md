@@ -1,6 +1,6 @@
 # During an upgrade, a drain to a node that cannot read the store stops writes (open)
 
-**Found by** the handover tester, on three nodes with the coordinator on `dd3df4c`. One new node's GETs and LISTs got 503, and the other new node drained. No write to the index succeeded through any node in 40 s.
+**Found by** the handover audit, on three nodes with the coordinator on `dd3df4c`. One new node's GETs and LISTs got 503, and the other new node drained. No write to the index succeeded through any node in 40 s.
 Writes resumed within 1 s of the fault's end. Nothing is lost, and `dd3df4c` does the same.
 
 **Cause.** This is [the takeover without reads](outage-05-takeover-without-reads.md), whose fix needs cluster version 3. Below it, `find_blocked_epoch` reports nothing and `choose_peer` finds no node for the comparison.

@@ -1,6 +1,6 @@
 # During an upgrade, a gateway that could not read the store took no writes
 
-**Found by** the election tester, as a regression from the [confirmation of writes](new-write-to-deleted-index-acknowledged.md). With one node on dd3df4c and 503 for one gateway's GETs, that gateway answered committed writes with 504 after 20 s.
+**Found by** the election audit, as a regression from the [confirmation of writes](new-write-to-deleted-index-acknowledged.md). With one node on dd3df4c and 503 for one gateway's GETs, that gateway answered committed writes with 504 after 20 s.
 
 **Cause.** A write needs a GET of the lease record. The alternative, a request to the coordinator, exists only from cluster version 3 on.
 

@@ -1,6 +1,6 @@
 # A shard that was lost before the upgrade from 0.1.0 opened empty
 
-**Found by** the store tester. The lost shard held the only write of its index, and health was green.
+**Found by** the store audit. The lost shard held the only write of its index, and health was green.
 
 **Cause.** The fix of [TOOL-9](tool-09-upgrade-unclaimed-shard.md) relied on the other shards to prove a write.
 

@@ -1,6 +1,6 @@
 # During an upgrade, new fields starved the writes of a node with slow GETs
 
-**Found by** the handover tester, as a regression from [confirming a write before it is sent](new-upgrade-gateway-without-store.md). One of 3 nodes ran dd3df4c, another's GETs took 0.5 s longer, and a client added 5 fields a second.
+**Found by** the handover audit, as a regression from [confirming a write before it is sent](new-upgrade-gateway-without-store.md). One of 3 nodes ran dd3df4c, another's GETs took 0.5 s longer, and a client added 5 fields a second.
 A write through the slow node got 503 after 30 s.
 
 **Cause.** Each attempt of the write waited for a new round of confirmation, after it had been parsed. Its definition became outdated during each wait.

@@ -1,6 +1,6 @@
 # An upgraded standby exceeded its memory during an upgrade
 
-**Found by** the owners tester. With an owner on dd3df4c and 90 MB/s on 8 shards, the upgraded node had 1,738 to 1,930 MiB at `--memory-mib 1024`.
+**Found by** the owners audit. With an owner on dd3df4c and 90 MB/s on 8 shards, the upgraded node had 1,738 to 1,930 MiB at `--memory-mib 1024`.
 
 **Cause.** Such an owner ignores a standby's request for a flush, so the node did not count those standbys toward its limit of unflushed writes.
 

@@ -1,6 +1,6 @@
 # Large bulks of many indexes all finished last on a slow link
 
-**Found by** the writes tester, as a regression of [the queue per index](new-upload-refuses-other-index.md).
+**Found by** the writes audit, as a regression of [the queue per index](new-upload-refuses-other-index.md).
 
 **Cause.** Nothing limited the running uploads per owner, and each had its own window of calls.
 

@@ -1,6 +1,6 @@
 # During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)
 
-**Found by** the imports tester, with one node of `dd3df4c`, one new gateway and no concurrent request. After a delete with external version 5, a bulk had an `index` with version 4,
+**Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. After a delete with external version 5, a bulk had an `index` with version 4,
 an update with version 6 whose `upsert` has a new field, and a patch with version 7. 7 of 12 upserts got 409 `concurrent_modification_exception` and created no row.
 On `dd3df4c` and on a fully upgraded cluster, all got 201.
 

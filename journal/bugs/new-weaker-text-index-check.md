@@ -1,6 +1,6 @@
 # The model test accepted words of a newer schema
 
-**Found by** the apply tester. By reading: each word could follow the schema of its row or the newest one.
+**Found by** the apply audit. By reading: each word could follow the schema of its row or the newest one.
 
 **Cause.** The check was relaxed because a repair or a move may index text with the newest schema.
 

@@ -1,6 +1,6 @@
 # A deletion by query ignored a nested field's child behind a leading wildcard
 
-**Found by** the fields tester. A template had `offers` as `nested` with `include_in_root`. `must_not` of a `multi_match` on `*.seller` deleted a row with a matching `offers.seller`, which OpenSearch keeps. The literal name got 400.
+**Found by** the fields audit. A template had `offers` as `nested` with `include_in_root`. `must_not` of a `multi_match` on `*.seller` deleted a row with a matching `offers.seller`, which OpenSearch keeps. The literal name got 400.
 
 **Cause.** The marker of that [stored-only field](new-stored-only-fields.md) listed no names, so no path matched the pattern. A marker [beyond the limits of a path](new-marker-exceeds-path-limits.md) had the same gap, and also lost its `copy_to` targets.
 

@@ -1,6 +1,6 @@
 # Queries missed an acknowledged write after a split's switch or a mapping change
 
-**Found by** the history tester, on four real nodes; `dd3df4c` has it too. The PUT that stored a split's switch took effect while the coordinator got no reply from the store, and the
+**Found by** the history audit, on four real nodes; `dd3df4c` has it too. The PUT that stored a split's switch took effect while the coordinator got no reply from the store, and the
 shard's owner missed the coordinator's messages for 0.7 s. A write through the owner got 200, and gets through the other nodes returned the old row for 0.6-0.7 s.
 
 **Cause.** A node without heartbeats reads the state from the store, so it can have a definition that the coordinator does not yet know to be durable. Its own shards accepted its writes, and the

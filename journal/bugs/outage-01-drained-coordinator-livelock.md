@@ -1,6 +1,6 @@
 # A drained coordinator won every election against unhealthy nodes
 
-**Found by** the catalog tester and the operator tester: after a pause of the other node and SIGTERM of the coordinator, there were 206 elections and no request
+**Found by** the catalog audit and the operator audit: after a pause of the other node and SIGTERM of the coordinator, there were 206 elections and no request
 succeeded for 300 s.
 
 **Cause.** Draining and unhealthy nodes yielded for the same 1.4 s, and the draining one started to count first. It resigned at once, before it could publish that the

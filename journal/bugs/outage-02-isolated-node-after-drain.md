@@ -1,6 +1,6 @@
 # An isolated node succeeded a draining coordinator and evicted the majority
 
-**Found by** the protocol tester, with three nodes.
+**Found by** the protocol audit, with three nodes.
 
 **Cause.** A drain lowers the cluster size, and at a size of 2 every node was a quorum by itself. The isolated node already polled the record, so it was first.
 

@@ -1,6 +1,6 @@
 # After the loss of a node, new snapshots lacked shards
 
-Found by the history tester. For a minute after one of five nodes was killed, new scrolls, points in time, changes by query and exports
+Found by the history audit. For a minute after one of five nodes was killed, new scrolls, points in time, changes by query and exports
 got 404 or 400 through two of the survivors.
 
 **Cause.** A read plan gives the only replica of a shard several assignments. Each sent a `Pin` with the same id, and the second replaced the first.

@@ -1,6 +1,6 @@
 # Two clean stops during a replay quarantined a healthy index
 
-**Found by** the protocol tester and the operator tester. A node got SIGTERM twice while it replayed one large bulk. Each exit code was 0, and the index then stayed red.
+**Found by** the protocol audit and the operator audit. A node got SIGTERM twice while it replayed one large bulk. Each exit code was 0, and the index then stayed red.
 
 **Cause.** The process exits without waiting for the apply job. Its marker still named the running batch, which the next start takes for a crash.
 

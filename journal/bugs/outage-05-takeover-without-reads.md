@@ -1,6 +1,6 @@
 # A takeover by a node that cannot read the store never ended
 
-**Found by** the protocol tester. With GET and LIST failing on one node, a drain handed it shards, which stayed red beside an open standby.
+**Found by** the protocol audit. With GET and LIST failing on one node, a drain handed it shards, which stayed red beside an open standby.
 
 **Cause.** The store client repeats requests without a limit, so the takeover never failed. Its replica counted as open, and the health model probes only PUTs.
 

@@ -1,6 +1,6 @@
 # A shard stayed red on the one node without cache space
 
-**Found by** the protocol tester. After the loss of the coordinator, a shard without standbys went to a node with 8 MiB free, and failed there every 2 s.
+**Found by** the protocol audit. After the loss of the coordinator, a shard without standbys went to a node with 8 MiB free, and failed there every 2 s.
 
 **Cause.** A new coordinator does not know a shard's size. Only a standby could replace the failed owner, and none was added, because that owner counted as a replica.
 

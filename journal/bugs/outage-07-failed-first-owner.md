@@ -1,6 +1,6 @@
 # A new shard's first owner was never replaced
 
-**Found by** the protocol tester. A node without free inodes stayed healthy, and kept a new shard red beside an open standby.
+**Found by** the protocol audit. A node without free inodes stayed healthy, and kept a new shard red beside an open standby.
 
 **Cause.** Placement replaced a failed owner only after epoch 1, and the cache did not count a failed creation of the apply marker as a write error.
 

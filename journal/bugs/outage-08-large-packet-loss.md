@@ -1,6 +1,6 @@
 # A path that dropped full-size packets stopped all writes
 
-**Found by** the protocol tester. With packets above 1,450 bytes dropped on the way to one node, no write succeeded, and the node stayed healthy.
+**Found by** the protocol audit. With packets above 1,450 bytes dropped on the way to one node, no write succeeded, and the node stayed healthy.
 
 **Cause.** Pings are small and have their own connection. A stalled connection retransmits too rarely to move the loss estimate, and only peers with large messages notice it.
 

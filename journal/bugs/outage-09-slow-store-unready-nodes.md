@@ -1,6 +1,6 @@
 # A store with random delays made all nodes unready
 
-**Found by** the protocol tester. With half of all PUTs delayed by 2-5 s, there were 8-10 diagnoses a minute, and at times no node was ready.
+**Found by** the protocol audit. With half of all PUTs delayed by 2-5 s, there were 8-10 diagnoses a minute, and at times no node was ready.
 
 **Cause.** One node's oldest PUT was compared with 2 s of the luckier other node's. As a failure, that bypassed the limit on unhealthy nodes.
 

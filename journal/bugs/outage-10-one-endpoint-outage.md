@@ -1,6 +1,6 @@
 # The loss of one of several store endpoints stopped all searches
 
-**Found by** the protocol tester. When only the endpoint with `cluster/state` was down, the coordinator resigned after about 1.5 s, and nobody could succeed it.
+**Found by** the protocol audit. When only the endpoint with `cluster/state` was down, the coordinator resigned after about 1.5 s, and nobody could succeed it.
 
 **Cause.** The holder resigns when a voter shows that it can write while the lease is not renewed. The voter's probe went to whichever endpoint its path hashed to.
 

@@ -1,6 +1,6 @@
 # A stalled reader of the log stopped the node
 
-**Found by** the protocol tester. With a full pipe as standard error, one warning ended all answers.
+**Found by** the protocol audit. With a full pipe as standard error, one warning ended all answers.
 
 **Cause.** Each thread wrote its own log lines, also the control thread.
 

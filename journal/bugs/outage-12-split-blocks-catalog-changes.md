@@ -1,6 +1,6 @@
 # Changes of mappings and aliases waited while a split loaded
 
-**Found by** the catalog tester. A new field got no answer until the children had loaded, and failed after 20 s.
+**Found by** the catalog audit. A new field got no answer until the children had loaded, and failed after 20 s.
 
 **Cause.** The change also applies to the hidden successor, and the reply waited until its former owners were fenced. Its owners are not active before the switch.
 

@@ -1,6 +1,6 @@
 # A large bulk never committed while another client added fields
 
-Found by the catalog tester: beside six new fields per second, a bulk of 46 MiB was parsed for 31 s and got 503.
+Found by the catalog audit: beside six new fields per second, a bulk of 46 MiB was parsed for 31 s and got 503.
 
 **Cause.** Every change of the definition made the bulk start again, and its parse took longer than the interval between changes.
 
@@ -14,7 +14,7 @@ The first list was an exact set from parsed lines, so a malformed line or over 6
 A bulk whose transfer to an owner took longer than that interval was still aborted each time. It is now [staged](new-bulk-never-commits-slow-link.md),
 from 256 KiB once its request is 1 s old, and a repetition with the same operations refers to the chunks that the owners have.
 
-The patches tester showed that one invalid item still starved a bulk: the confirmation of its definition did not accept an equivalent one, and the test of the malformed line
+The patches audit showed that one invalid item still starved a bulk: the confirmation of its definition did not accept an equivalent one, and the test of the malformed line
 added its field only after that step. The confirmation and the read of rows now use the same loop as the commit (`large_bulk_keeps_its_parse_if_an_unrelated_field_precedes_the_confirmation`, which failed before).
 
 **Tests.** `large_bulk_is_parsed_again_only_if_a_change_concerns_it`, and the two after it, which failed with the exact set.

@@ -1,6 +1,6 @@
 # A node did not recover from an emptied cache directory
 
-**Found by** the protocol tester. After `rm -rf CACHE_DIR/*` on an idle node, each new index stayed red.
+**Found by** the protocol audit. After `rm -rf CACHE_DIR/*` on an idle node, each new index stayed red.
 
 **Cause.** Only a new table file created the directory again. A shard's apply marker did not, and an absent directory counted as a full disk.
 

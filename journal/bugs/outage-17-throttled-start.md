@@ -1,6 +1,6 @@
 # A node that started while the store throttled exited with a wrong diagnosis
 
-**Found by** the protocol tester. With 80% of the requests answered by 503, 6 of 30 starts ended with "the object store limits the writes per second to one object".
+**Found by** the protocol audit. With 80% of the requests answered by 503, 6 of 30 starts ended with "the object store limits the writes per second to one object".
 
 **Cause.** The probe concluded that from 8 refused overwrites in a row. The PUTs between them were meant as the control, but they were retried until they succeeded.
 

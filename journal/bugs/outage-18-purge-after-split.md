@@ -1,6 +1,6 @@
 # With merges paused, a forced purge of a split index does not return
 
-**Found by** the catalog tester.
+**Found by** the catalog audit.
 
 **Cause.** The request waits for the purge of all files, including inherited ones. The purge planner left those to the rewrite after a split,
 which did not run during a pause.

@@ -1,6 +1,6 @@
 # Shards lacked a standby for up to 96 s after repeated faults
 
-**Found by** the history tester. After the sixth starvation of one node, health was still yellow after 65 s.
+**Found by** the history audit. After the sixth starvation of one node, health was still yellow after 65 s.
 
 **Cause.** Each relapse doubled the 3 s until a node serves again, up to 32 times.
 

@@ -1,6 +1,6 @@
 # The range aggregation's edge cases skipped `integer`
 
-The reviewer found that c7100f4 had excluded the whole type from the comparison with OpenSearch.
+The code review found that c7100f4 had excluded the whole type from the comparison with OpenSearch.
 
 **Cause.** OpenSearch omits the highest `integer` from an open range, and truncates a fractional edge. Both are documented differences; the
 exclusion was wider.

@@ -1,6 +1,6 @@
 # A seeded defect was missed, and three tests covered less than in `dd3df4c`
 
-**Found by** a run of the seeded defects, and by the reviewer. The additions showed no bug in the product.
+**Found by** a run of the seeded defects, and by the code review. The additions showed no bug in the product.
 
 ## `freeze-before-decisions` was not caught
 

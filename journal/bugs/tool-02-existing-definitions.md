@@ -1,6 +1,6 @@
 # Backups failed the limits on new mappings
 
-**Found by** the operator tester. A backup of over 1,000 fields restored no row, an index with a lowered field limit could not be exported,
+**Found by** the operator audit. A backup of over 1,000 fields restored no row, an index with a lowered field limit could not be exported,
 and an upgraded index with `index_phrases` took no import.
 
 **Cause.** Export, import and the restore's `PUT` all parsed an existing definition as a new one.

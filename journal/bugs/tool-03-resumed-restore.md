@@ -1,6 +1,6 @@
 # The restore of a grown mapping could not be resumed
 
-**Found by** the operator tester. With a row that precedes its field and does not fit it, a repeated import, or one with `--mapping`, stopped at that row.
+**Found by** the operator audit. With a row that precedes its field and does not fit it, a repeated import, or one with `--mapping`, stopped at that row.
 
 **Cause.** `restore_unchecked` was sent only by the run that had created the index from the unedited definition.
 

@@ -1,6 +1,6 @@
 # A backup with a flipped bit restored wrong rows
 
-**Found by** the operator tester: 18 of 20 flips imported with exit code 0.
+**Found by** the operator audit: 18 of 20 flips imported with exit code 0.
 
 **Cause.** Only the remembered deletes had a checksum.
 

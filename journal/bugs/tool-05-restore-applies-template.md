@@ -1,6 +1,6 @@
 # A restore took a template's alias, fields and settings
 
-**Found by** the operator tester. The restored index joined the production alias, whose reads then failed, and a shorter `gc_deletes` revived a deleted row.
+**Found by** the operator audit. The restored index joined the production alias, whose reads then failed, and a shorter `gc_deletes` revived a deleted row.
 
 **Cause.** The restore sent a plain `PUT /{index}`, which merges the matching templates.
 
@@ -8,4 +8,4 @@
 
 **Test.** `restore_takes_nothing_from_a_matching_template`. **Cost.** See [the entry on existing definitions](tool-02-existing-definitions.md).
 
-The tester's script reads `gc_deletes` from `_settings`, which now [omits the default](new-remaining-small-differences.md) like OpenSearch, so it ends with an error. A copy that allows the omission passes, and still fails on `dd3df4c`.
+The audit's script reads `gc_deletes` from `_settings`, which now [omits the default](new-remaining-small-differences.md) like OpenSearch, so it ends with an error. A copy that allows the omission passes, and still fails on `dd3df4c`.

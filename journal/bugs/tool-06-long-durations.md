@@ -1,6 +1,6 @@
 # No export with `gc_deletes` of 50 days or more
 
-**Found by** the operator tester. Export refused the `4320000000ms` that the server had printed.
+**Found by** the operator audit. Export refused the `4320000000ms` that the server had printed.
 
 **Cause.** `parse_duration` read the digits as a 32-bit integer.
 

@@ -1,6 +1,6 @@
 # A restore altered rows that precede a mapping change
 
-**Found by** the operator tester. An array from before its `knn_vector` was rounded, a dotted key was nested, and a member from before `dynamic: true` added a field.
+**Found by** the operator audit. An array from before its `knn_vector` was rounded, a dotted key was nested, and a member from before `dynamic: true` added a field.
 
 **Cause.** Export assumed that a vector column reproduces its member, and import sent each row as an ordinary write unless that was refused.
 

@@ -1,6 +1,6 @@
 # `_version` passed 2^63-1 after a plain write
 
-**Found by** the operator tester. A row with the highest external version got 2^63 from its next plain write. An export stores signed 64-bit
+**Found by** the operator audit. A row with the highest external version got 2^63 from its next plain write. An export stores signed 64-bit
 versions, so the restored row had a lower one.
 
 **Cause.** The increment saturated at the limit of an unsigned integer.

@@ -1,6 +1,6 @@
 # A backup of a 0.1.0 cluster restored with unsearchable dates
 
-**Found by** the operator tester. A date outside its field's `format` matched before the export and not after the restore.
+**Found by** the operator audit. A date outside its field's `format` matched before the export and not after the restore.
 
 **Cause.** A 0.1.0 node does not send `has_lenient_dates`, and the command took its absence for false.
 

@@ -1,6 +1,6 @@
 # A store that 0.1.0 opens stayed red after the upgrade
 
-**Found by** the operator tester. Under 0.1.0 one node's PUTs failed while an index was created. After the upgrade, the shard was red for a manifest that had never existed.
+**Found by** the operator audit. Under 0.1.0 one node's PUTs failed while an index was created. After the upgrade, the shard was red for a manifest that had never existed.
 
 **Cause.** The state of version 1 does not record which shards have a manifest. To detect a directory that was lost before the upgrade, the conversion assumed one for every epoch above 1, and for epoch 1 after a second.
 

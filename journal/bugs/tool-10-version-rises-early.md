@@ -1,6 +1,6 @@
 # After a full stop, the cluster version rose without the last old node
 
-**Found by** the operator tester: the old node exited at its start, 20 s after it had been stopped.
+**Found by** the operator audit: the old node exited at its start, 20 s after it had been stopped.
 
 **Cause.** The nodes that had left were known only in memory, and a drain lowers the cluster size at once.
 

@@ -1,6 +1,6 @@
 # `inspect` reported lost objects in an intact store
 
-**Found by** the operator tester. An index was split or deleted while the command ran, and its manifests were reported as missing.
+**Found by** the operator audit. An index was split or deleted while the command ran, and its manifests were reported as missing.
 
 **Cause.** The command read the catalog once, and the coordinator had collected the index's objects since.
 

@@ -1,6 +1,6 @@
 # pgsync with the documented settings exited at a delete
 
-**Found by** the clients tester. An insert and a delete in one transaction gave a 404 item, at which pgsync exited, again after each restart.
+**Found by** the clients audit. An insert and a delete in one transaction gave a 404 item, at which pgsync exited, again after each restart.
 
 **Cause.** The advice, not the server. The streaming helper raises on any failed item. The new test showed that this includes an item's 429, so the
 documented retries never applied to items either.

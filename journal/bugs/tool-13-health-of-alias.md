@@ -1,6 +1,6 @@
 # The health of an alias was red
 
-Found by the operator tester: `GET /_cluster/health/{alias}` waited for its timeout and reported no shard.
+Found by the operator audit: `GET /_cluster/health/{alias}` waited for its timeout and reported no shard.
 
 **Cause.** The status names shards by their index, and the patterns were compared only with that.
 

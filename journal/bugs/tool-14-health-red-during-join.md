@@ -1,6 +1,6 @@
 # Health was red during a planned change of owner
 
-**Found by** the operator tester. While a new node took over its shards, health was red for about 0.3 s, although every request succeeded.
+**Found by** the operator audit. While a new node took over its shards, health was red for about 0.3 s, although every request succeeded.
 
 **Cause.** Any shard without an active owner was red.
 

@@ -1,6 +1,6 @@
 # The status page called idle nodes unable to reach the store
 
-**Found by** a tester in a browser: after 7 s, a healthy, idle cluster showed "Healthy nodes 1 of 3".
+**Found by** an audit in a browser: after 7 s, a healthy, idle cluster showed "Healthy nodes 1 of 3".
 
 **Cause.** The page took the time since the store's last answer as a failure, but an idle node no longer asks the store anything.
 

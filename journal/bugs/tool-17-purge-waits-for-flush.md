@@ -1,6 +1,6 @@
 # A long `--flush-interval` extended the deadline for deleted data
 
-**Found by** the operator tester. With `--flush-interval 1h`, a deleted value was still in the table files after 400 s, instead of at most 5 minutes.
+**Found by** the operator audit. With `--flush-interval 1h`, a deleted value was still in the table files after 400 s, instead of at most 5 minutes.
 
 **Cause.** A purge removes only what a flushed change has replaced, and nothing requested that flush.
 

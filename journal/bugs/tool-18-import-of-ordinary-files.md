@@ -1,6 +1,6 @@
 # Import refused ordinary files, or stopped despite `--max-errors`
 
-**Found by** the operator tester.
+**Found by** the operator audit.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

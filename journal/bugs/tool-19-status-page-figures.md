@@ -1,6 +1,6 @@
 # The status page showed failed writes, unknown sizes and cut names as facts
 
-**Found by** a tester in a browser.
+**Found by** an audit in a browser.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
