@@ -46,3 +46,45 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
 
 - On separate machines, the served rate oscillates with a period of about 12 s, because memtable pressure falls in steps of a whole flush.
 - After a store stall, all gateways send their whole windows at once, and searches take up to 770 ms for 3 s. A slow start would probably help.
+
+## Bounds of release 0.3.0 in detail
+
+The manual states only the limits that a client can act on. These bounds are behind its 429s.
+
+| Limit | Default | Option of `freshdex node` | Beyond it |
+|---|---|---|---|
+| `_bulk` body, before and after gzip | 100 MiB | `--max-body-mib` | 413 |
+| Bodies of all unanswered requests; those up to 1 MiB and larger ones can each use three quarters | 512 MiB | `--max-in-flight-mib` | 429 |
+| Unsent responses to reads, and the sources being fetched for them; shared likewise | 512 MiB; at most a sixth of the node's memory, down to 272 MiB | `--max-in-flight-mib`, `--memory-mib` | 429; 400 for one response above three quarters or 1 GiB |
+| Unsent responses to writes | Three quarters of the previous row | The same | 429 for later writes, before they are parsed |
+| Parsed bodies other than documents, at about 50 bytes per value and 130 to 190 per array or object | A sixth of the memory, at least 272 MiB | `--memory-mib` | 429; 400 for one body above three quarters or 1 GiB |
+| Hits and aggregation buckets of all searches on a node | A quarter of the memory, at least 128 MiB | `--memory-mib` | 429; 400 for one search above three quarters or 1 GiB |
+| Queries and queued hits of open scrolls and changes by query | Half of the previous row | `--memory-mib` | Likewise |
+| Time to write a response, with its highlights; a search's `timeout` includes it | 10 s | `--query-timeout` | 504 |
+| Unanswered writes of a node. Beyond it, an index still gets an equal share, and so do its requests of up to 16 KiB | 8 MiB for each core that has 1 GiB, and at least 64 MiB | | 429 |
+| Open connections | 32,768 | `--max-connections` | wait in the listen backlog |
+| From a response to the next complete headers | 5 min | `--idle-timeout` | closed |
+| Time to receive a body | 60 s | `--body-timeout` | 408 |
+| Queued writes of an index, once they have had to wait for 4 s without a break | What drains in 0.3 s; at least 32 requests | | 429, before the body is parsed |
+| Time that a write waits behind others; at full `write_pressure`; for a shard's owner | 10 s; 0.8 s; 10 s | | 429; 429; 503 |
+| Time for a write request below 4 MiB to reach each owner. A larger one is transferred ahead | 5 s | | 429 or 503 |
+| Time until a write without a known outcome is answered | 20 s | | 504 |
+| Time to add a write's new fields to the mapping; for any other change of an index, alias or template to be confirmed | 20 s; 25 s | | 503; 504 |
+| Time of a search, over all its phases; time that it waits for its first core | 10 s; half of that | `--query-timeout` | 504; 429 |
+| Searches of one API key and cost class that wait for a core; the same once they have queued for 1 s without a break | 1,024; 32, or 50 ms of work per core | | 429 |
+| Gets and searches that wait for other nodes; further ones queue for up to 4 s, or 100 ms once that queue has stood for 4 s | 512; with more than 8 shards, 4,096 / shards, at least 64 | | 429 |
+
+If `pretty` or `filter_path` exceeds a limit after a request has taken effect, the response is sent without them.
+
+Searches above about 1 ms of CPU time share a node's cores equally between API keys, which are identified by their position in the node's list of keys.
+Within a key, each cost class (up to 1, 6, 32 and 256 ms, and longer) gets three times the share of the next, and only a class that needs more than its share is shed.
+
+A node has one HTTP thread per core, and moves connections between requests to use only as many as the load needs.
+A thread whose requests have waited more than 20 ms
+for 2 s logs a warning and sheds reads: of those that wait together it serves 10 ms of work and answers the others with 429. It
+stops when 200 ms pass with at most 2% refused. A stall whose backlog drains within 2 s causes no refusal.
+
+A patch costs its own size, however large the document's other members are. The exception is a field that is indexed as a whole: patching
+a title tokenizes the description too if both are copied to one field. That happens once per document and bulk. When such work has added
+128 MiB to a shard's memtables, or patches within large objects have parsed 512 MiB of them, its further items fail with 429 until its next flush starts, which is usually within a second.
+The same holds for whole documents whose `copy_to` targets and multi-fields take over eight times their size.

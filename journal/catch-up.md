@@ -41,3 +41,21 @@ At first it slowed no write, and stayed yellow until the load dropped. The alter
   and a killed owner usually leaves only a prepare: 11 of 12 seeds reopened.
 - The seeded defect that skips absent segments passed its test, because the next checkpoint failed to install and the standby reopened. The test now also has gaps after the last checkpoint.
 - Pressure first ended once the standby had the batches of the previous sample. It was then still a second behind, fell back, and did not serve within 400 s. Pressure now lasts 10 s longer.
+
+## Bounds and measured times
+
+| The standby | Continues from |
+|---|---|
+| Has started, or is new to the shard | The table files, which it loads while it downloads those that its cache lacks |
+| Lacks at most 512 MiB of writes | Its owner's memory |
+| Lacks more | The log in the store. It keeps its table, and the memtables of at most six flushes |
+
+For that, the store keeps a shard's log and replaced files while a standby is behind, and after one has left, for 60 s or until it is replaced. They are kept for at most 15 minutes or 384 flushes,
+and up to twice the shard's size or 4 GiB, whichever is more. A standby that is further behind loads the newest files instead, which `standby_reopens_total` counts.
+Before the [upgrade](../docs/cluster-changes.md#upgrading) to cluster version 4 is complete, nothing is kept.
+
+If a standby's backlog has not shrunk by a tenth in a minute, the index's writes slow down to three quarters of the standby's rate until it serves, unless that rate is below half the write rate.
+After 90 s, a node with fewer replicas replaces a standby that does not gain by itself, at most once per shard in 30 minutes. A standby that must take over while it is behind the last flush loads its table again.
+
+Measured on one machine, with 15M rows without vectors in one shard (8 GiB) under `freshdex bench --write-rate 62500`, with both nodes, the store in tmpfs and the generator on 6 shared cores:
+a restarted standby served after 21 and 24 s, and an empty one after 59 s through a link of 250 MB/s, which needs about 35 s for the files. On a more heavily loaded machine, a restart took 39 s and more.

@@ -78,7 +78,7 @@ The other faults are from one run of 16 minutes at `f0352d9`, with `freshdex che
 | A | Merges paused for 60 s: search p99 within 1.5x, backlog gone in 180 s | Met: keyword p99 was 87-111 ms during the pause and 153 ms before it. The backlog of 49M entries was at 12M within 10 s. In the 90 s after the pause, keyword p99 was 207-315 ms and 88 searches were refused |
 | B, C | Freeze; partition | **Most writes were refused for 30-40 s** after each node's return. `7074239` corrects that, as the run above shows |
 | D | Power loss of the coordinator | Writes and searches were delayed by about 2 s, and recovered in 6 s. When the node had returned, 214,000 writes were refused within 10 s, probably for the cause of B |
-| E | A store process killed, and restarted after 1 s. Its disk kept unsynced data here, unlike in the [30-minute check](../docs/history-checker.md#results) | Writes were delayed by up to 1.8 s, and none failed |
+| E | A store process killed, and restarted after 1 s. Its disk kept unsynced data here, unlike in the [30-minute check](history-checker.md#long-runs-before-release-030) | Writes were delayed by up to 1.8 s, and none failed |
 | F | A node stopped for 450 of every 500 ms, for 25 s | It was found after 10 s. The cluster acknowledged 223,000-242,000 writes/s, at a p50 of **about 1 s** until the fault ended. Clients kept using that node |
 | G | A machine destroyed, and an empty one started 38 s later: serving within 2 minutes | Writes were delayed by 1.5 s. The new node's first shard was open after 84 s, and its second after **169 s**. A shard has 10 GB |
 | H | Rolling restart, waiting for green: 14-62 s per node, and the run ended before the eighth | No request was refused or failed. Write p99 was 432-655 ms per window |

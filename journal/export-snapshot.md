@@ -68,3 +68,16 @@ The target for import is 200,000 reference rows/s on 32 cores. It is not verifie
 runs reached 60,000 to 75,000 rows/s. They cost 12 to 14 µs per row in the command and 48 to 60 µs in the cluster, so the target
 needs an estimated 12 to 15 cores. The serial stages are the file reader, at 2 µs per row, and each shard's apply thread, at 16 µs
 per row in an earlier and slower run, which would limit 3 shards to about 190,000 rows/s.
+
+## Speed of import and export, before release 0.3.0
+
+1M reference rows in 6 shards (`freshdex bench --rows 1000000 --shards 6 --load-only`, then exported), on a 3-node `freshdex dev`
+cluster with standbys. The machine is virtual and has 32 AMD EPYC cores, which it shared with other work at a load average of 25.
+
+| Command | Rows/s in each run |
+|---|---|
+| Import of Parquet | 226,000; 236,000; 242,000 |
+| Export | 231,000 |
+
+The command needs 12 to 17 µs of CPU per Parquet row and 22 µs per JSON line, and about 600 MB of memory. One thread reads the files, at
+2 to 3 µs per Parquet row, and one thread writes an export.

@@ -45,3 +45,26 @@ Expected failures of the simulation that now pass:
 
 Round trips and packet loss are still compared by medians, and drains have their own rules for slow PUTs (`coordinator/exclusions.rs`).
 An owner whose flushes lack CPU time is found only by its round trips or its apply lag.
+
+## Thresholds of release 0.3.0
+
+| Symptom | Compared | Margin | Must last |
+|---|---|---|---|
+| Slow round trips | The median that its peers measure | 60 ms | 1.5 s |
+| Packet loss | The share of its packets that TCP repeats (`packet_loss_ratio`). A wrong MTU counts as a total loss | 2% | 1.5 s |
+| Slow or failing PUTs | Once a PUT takes 250 ms, the node and a peer send equal PUTs beside it. The node must lose 24 times without a win | 0.4 s | 1 s |
+| Apply lag | An owner and its standby apply the same batches | | 3 s |
+| Download lag | A standby with a backlog and a peer download the same file, and write to their cache disks. A download without an answer for 10 s counts too | | 3 s |
+
+A takeover has no deadline, because its duration depends on the shard's size. An owner is *blocked*, and loses that shard, if it cannot open it because of
+its cache or a [quarantine](../docs/recovery.md#a-quarantined-replica). So is one that is three times slower than a peer at the same request:
+
+| Request | Compared after |
+|---|---|
+| A read of the manifest or the log | 1.5 s |
+| A download or upload of a table file | 10 s |
+| An upload, once flushes are halfway to delaying writes, or in the final flush of a split | 2 s |
+| A write of 4 MiB to the cache disk, in the same cases | 0.75 s |
+
+An open standby takes over, if necessary a draining one. Without one, up to three further nodes are tried as standbys, one at a time.
+Each further blocked owner gets more time, so one of them finishes on a slow store. A missing object moves nothing.

@@ -77,3 +77,80 @@ On binaries built with the [seeded defects](../docs/testing.md#seeded-defects), 
 | `dropped-tombstone`, `stale-base-row-at-handover` | `kill,pause` | caught |
 | `read-on-former-owner` | `partial-partition,one-way-partition,pause,store-errors`, with `--clients 6 --shards 3` | caught; missed in two runs with other settings |
 | `missing-seal` | three different sets | **missed** in all three runs |
+
+## Method in detail
+
+The keys form 128 groups of 16 rows, hashed over all shards. Each request concerns one group, and the checker verifies
+that each group's history is linearizable, with a whole bulk or a whole query as one operation.
+
+- **Writes** are bulks of up to 8 random items, or of 32 in 15% of the cases: index, create, delete, upserts, and patches of the attribute, text or
+  vector field, some with `if_seq_no` or an external version. All writers contend for three groups, which change every
+  0.7 s, so rows rest long enough to be flushed and merged before they are written again.
+- **Sales.** One more client per node sells the 100 units of one product with a guarded script, and then moves to the next product.
+- **Added fields.** Meanwhile the mapping grows, by `PUT _mapping` and by dynamic mapping. After a patch of another member, older rows must be found
+  by the new field.
+- **Commit paths.** The participants of a batch share their votes if they are at most 8 shards, and otherwise the first one
+  collects them. The default of 16 `--shards` exercises both, and 8 or fewer only the first.
+- **Reads** are `_doc`, `_mget`, filters with and without a sort, `match`, exact and approximate vector search, `_count`
+  and the aggregations `sum` and `terms`. `hits.total` must be present and right unless it is disabled. One reader per node does not wait for its answers, so a paused node resumes with recent requests. A run
+  ends by reading every row through every index.
+- **Commit order.** Each bulk also patches its group's *log row*, whose `_version` is then the bulk's position. The log
+  row names every applied bulk that was not acknowledged. Replaying the bulks in that order gives the state at each
+  position, without a search over interleavings.
+- **Real time.** Each read must equal the state at a position no lower than that of any operation that ended before it
+  started, and whose bulks were all sent before it ended.
+
+Checked operations are discarded, so memory does not grow with the successful requests of a long run.
+
+| Promise | A breach appears as |
+|---|---|
+| An acknowledged write or delete survives crashes, pauses and the loss of all caches | `StaleRead`, `InconsistentRead`, `ConflictingAcknowledgements` |
+| A batch is atomic across shards, also when its outcome is unknown | `InconsistentRead` |
+| A batch is applied at most once | `UnexplainedVersion` |
+| A batch that got 429 or 503 is never applied | `RefusedBatchApplied` |
+| After the acknowledgement, every index on every node has the new values, not the old ones, and the unpatched fields | `StaleRead`, `InconsistentRead` |
+| No query has a duplicated, missing or resurrected row, or a wrong count, order, `_version` or vector score | `InconsistentRead` |
+| No query is older than one that ended before it started, and writes are ordered in real time | `StaleRead`, `RealTimeOrder` |
+| Nothing is visible before it is durable | `InconsistentRead` or `StaleRead`, once a crash has lost the write |
+| A former owner neither appends nor answers | `ConflictingAcknowledgements`, `StaleRead` |
+| `create`, upserts, `if_seq_no`, `_version` and external versions act as in a sequential execution | `WrongItemResult` |
+| Scripted sales never make a stock negative or sell a unit twice, and the units taken lie between the acknowledged sales and those plus the unknown outcomes | `WrongStock` |
+| A failure is 429 or 503 with `Retry-After`, 408, 504 or a broken connection; never 500, another 4xx or a partial result | `InvalidResponse` |
+| After SIGTERM, a node answers every request that reaches it: no connection breaks (local cluster only) | `InvalidResponse` |
+| Within `--recovery-timeout` (60 s) of a heal, health is green and every node serves writes and reads; no node exits by itself; SIGTERM ends a node with status 0 | `Unavailable` |
+
+Without `--url`, the checker starts a store and `--nodes` nodes, which die with it. In the default scenario, all peer and store connections pass
+through its TCP proxies. Each episode has one to three overlapping faults and lasts up to 8 s, plus 3-6 s for each
+`slow-node`. A quarter of the episodes start before the cluster has recovered from the previous one. `--seed` fixes the faults, but not their interleaving with
+requests. The logs are kept if the check fails. `--store-flags` configures the store. `--store` and `--store-endpoint` use [your own](../docs/object-stores.md) instead, without the faults that act on the store or the links to it.
+
+`store-restart` does not drop unsynced data; only the run on separate machines cuts the store's power. A partition either closes connections, or holds their bytes and delivers them after the heal. `--bench-flags` adds
+`freshdex bench` as background load, whose own answer check must pass too.
+
+`--scenario degradation` applies each fault of `degraded-node` to the coordinator and to another node. It fails if, 5 s later, the longest delay through the other
+nodes exceeds both 100 ms and twice that before. It also fails if PUTs of 1.5 s or a store stall of 10 s add 250 ms to a search. It takes 13 minutes and needs an idle machine.
+
+## Long runs before release 0.3.0
+
+The local figures come from one 32-core VM that was shared with other jobs. The nodes have `--cores=2`, and the store has its
+default latency. The runs of 30 minutes came first. On a later commit, the same command with
+`--seed 270110 --duration 10m` checked 316,830 operations without a violation or a wrong background answer. Its longest recovery took 42.5 s, after two nodes were starved of CPU and one of them was killed.
+
+```sh
+freshdex check --seed 860417 --nodes 4 --shards 16 --duration 30m --bench-flags "--rows=50000 --write-rate=3000 --shards=12 --seed=860417"
+```
+
+On separate machines, each node is a 2-core VM. The checker runs with `--url URLS --shards 16 --duration 30m`, beside `freshdex bench` at
+4,000 writes/s, and the faults are injected from outside the VMs.
+
+| 30 min each | 4 nodes on 8 cores | 5 nodes and 2 stores on separate machines, with `--url` |
+|---|---|---|
+| Faults | 498: 27 or 28 of each of the 18 kinds | 91, one at a time and none for about 5 min: freezes, partitions, delayed links, restarts without a cache, and power loss of nodes and stores |
+| Operations checked | 782,804 | 1,753,090 |
+| Violations | 0 | 0 |
+| Longest recovery after a heal | 7.1 s | not measured |
+| Longest delay through a running node, including the duration of overlapping faults | 13.3 s for a write and 12.0 s for a search, in a store outage of 12.3 s | 5.4 s for a write, in a store's power loss; 2.4 s for a search |
+| Background load, whose other requests were refused or failed | 2,595 of 2,982 offered writes/s | 3,981 of 3,990 |
+| Answers checked by the background load | 478,184, none wrong | 654,474, none wrong |
+
+Two [earlier runs](earlier-cluster-runs.md#other-earlier-runs) had an unexplained delay and an unexplained rejection.

@@ -74,3 +74,15 @@ After SIGKILL of all nodes, on a busy machine, with the default store latencies:
 | 1,500 shards in 500 indexes: seconds until green | not run | 9.9 |
 
 The listing and the limits were not measured separately.
+
+## Rules of a repair in detail
+
+While a running shard's manifest is missing or corrupt, its writes wait from the first WAL segment whose PUT meets its own earlier attempt, because only the manifest shows that the owner has not been replaced.
+
+Health's `reasons` name every segment that has replaced a seal, and no node deletes one. The shard stays green only if nothing shows that it lacks acknowledged writes,
+because MinIO can also overwrite a seal by an aborted PUT: no later segment shows that this one was durable, the store dates it between 60 s before and 5 s after the
+takeover, and the epoch's first seal has no marker `<path>-confirmed`, which an owner stores after 5 s. The same holds while that first seal is in place.
+Below cluster version 4, only `inspect` and the owner's log name the segments of a green shard.
+If you have put such a segment back, send its writes again. It fences the former owner, so delete it only once that process has ended, and after a `_flush`.
+
+A proven loss in one log also keeps the other shards from sealing theirs, except those that a replica in sync takes over. If a log is sealed without some batches, a standby that has applied them discards its table, and a shard whose log commits one of them [stays red](../docs/recovery.md#a-red-shard) at its takeover.

@@ -62,3 +62,16 @@ Azure's Shared Key.
 - Comparisons of a node's PUTs with a peer's write the same key at the same time. The loser would have waited a second and looked slow, so a
   refusal for the limit counts as an answer there.
 - A fast overwrite proves nothing on Google Cloud Storage or R2 if they tolerate bursts, so both are recognized by name.
+
+## The start-up test and responses of proxies
+
+| Test | Result |
+|---|---|
+| An upload whose body is altered | The cheapest checksum that the store verifies: a CRC, SHA-256, a signed payload or `Content-MD5`. `AWS_CHECKSUM_ALGORITHM` overrides it. A node warns if there is none |
+| Immediate overwrites | Whether the store has a limit per key. Google Cloud Storage and R2 are assumed to have it |
+| Four writers race to create, and to replace, each of three objects | The node stops unless at most one succeeds, and GET and LIST, also with an offset, show it. `If-Match` is tried with the ETag's quotes, then without |
+| Deletion | Without `DeleteObjects`, objects are deleted one by one |
+
+A node follows no redirect, so the endpoint must serve the bucket itself. It retries a request whose 2xx response is not that of a store: a body after a PUT,
+an object of type `text/html`, a listing of another format, or a response without the request id that earlier ones had. If that header disappears, the node accepts such
+responses once it has written and read back a probe without it.

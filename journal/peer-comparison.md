@@ -33,3 +33,17 @@ It was given Freshdex's `index.sort.field`. At 1M rows in 3 shards and 4,000 wri
 
 The same table shows the second fault: the JVM was still becoming faster after 90 s, but the script warmed it for one trial, and
 never returns to a rate that has failed. The warm-up is now 90 s.
+
+## The search for the highest rate
+
+The script installs OpenSearch 3.5 and PostgreSQL 18 with pgvector from conda-forge (with `micromamba`), and runs one
+system at a time on the same cores. After 90 s of warm-up, it doubles or halves the write rate, bisects, and confirms the result in a run of
+180 s, lowering the rate by 15% if that fails. Searches are 6% of the writes, and answers are checked on every system.
+A system sustains a rate if no request fails and its latencies are within the limits: those of the service levels for
+Freshdex, and a p99 of 1 s for a peer. Recall is reported beside the rate. `--help` lists the options.
+
+| System | Set-up |
+|---|---|
+| Freshdex | One node without standby. Its object store runs on other cores, with a PUT latency of 20-80 ms |
+| OpenSearch | One shard per two cores, no replica, 50 ms refresh interval, `refresh=wait_for`, `merge_on_flush` off, no positions, no index sort |
+| PostgreSQL | Attributes (B-tree), text (GIN) and vectors (HNSW, `ef_search` 100, iterative scans) in three tables. A bulk is one call of a function, and one transaction with a synchronous commit. Keyword matches are ranked before they are joined |

@@ -25,3 +25,11 @@ The out-of-memory killer runs no handler, so the evidence must exist before the 
 ## Queries
 The release profile now unwinds, and the panic hook aborts unless the thread is inside a query. Catching panics per task everywhere was rejected:
 a node that has lost its control loop or a maintenance task still answers health checks.
+
+## Which kills count
+
+A stop by SIGTERM or SIGINT is no crash, but one by SIGKILL is. An index is quarantined in the same way if the node is killed twice while that index exhausts its memory: less than 1/16 is free, and the index's opens, writes, flushes or merges
+are the main cause of the growth. Other kills and clean stops do not count, nor does a kill after the heap has been over 1/16 above `--memory-mib`, and the index has been idle, for 0.5 s. The first kill is forgotten after 10 minutes of uptime. The node tries again when it starts with over a quarter
+more memory, under another release, or without the `.memory` file that the reason names. If something other than the machine or a cgroup limits a node's memory, set `--memory-mib` to that limit.
+
+The node cannot know whether anything enforces `--memory-mib`. If the index exhausted only that, and not the memory of the machine or the cgroup, the node tries it again after 20 s. A third such kill makes the quarantine permanent.

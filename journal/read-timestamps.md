@@ -68,3 +68,14 @@ No defence was built, because none of these is sound:
 | The acknowledging gateway also waits a whole validity by its own clock | It adds up to 4 ms to each write, and to each query that sees a new publication. A jump on that gateway, or on a voter, still breaks freshness |
 
 Only a confirmation from every gateway before each acknowledgement needs no clock, and it makes each write wait for the slowest node.
+
+## What the confirmation of a timestamp costs
+
+Every response therefore waits for the slowest voter, or for 20 ms and a GET. A voter is replaced only once its round trip is 60 ms above the others'.
+With three nodes, one voter with a round trip of 40 ms raises the median search through the other nodes from about 1 ms to 36-45 ms.
+
+A coordinator without a voter, such as a single node, has only the store: its queries share GETs of the lease record, at most 100 a second.
+With GETs of 10-30 ms, the median search takes 25-40 ms. A second node avoids that.
+
+A write is acknowledged only once the store has shown that its index still existed when the write started. The coordinator therefore sends up to 100 GETs
+of the lease record a second for all nodes, beside the WAL's PUTs. After 100 ms without an answer, a node's own GET or the coordinator's next renewal serves too.

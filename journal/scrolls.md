@@ -41,3 +41,14 @@ at twice that without a burst on the apply thread.
 The first comparison had two ratios above a half: 0.76 for a point in time on 500,000 rows, and 0.67 for `_delete_by_query` on 20,000. It ran
 at a load average of up to 130, and merges that earlier features had caused could fall into a later one. With a forced merge before each
 feature, and no change to those paths, they were 0.18 and 0.26.
+
+## Repetitions of the first scroll id
+
+Where a node sees that a request with the first id may skip a page, it prevents that:
+
+| Case | Result |
+|---|---|
+| The client has closed the connection, or its sending side | 503, and the scroll does not move |
+| The scroll's node is paused | The request waits, and returns the second page or 404. A pause that begins while it is forwarded, and outlasts the client's timeout, counts as a lost response |
+| The scroll has exactly two pages, the second was sent on a persistent connection, and the id comes again on a new one | 404 in place of the empty page |
+| The connection fails before the node has written the whole page to it | The scroll ends, so later requests get 404, unless that page was empty |

@@ -98,3 +98,30 @@ On `4e33f35` the script caught 27 of 28 and missed `prepare-for-any-epoch`. The 
 with the defect only 56 of 200 seeds fail, and none of the 8 that the test ran did. A change of timing or placement
 redraws the seeds, so 8 of them miss on about one commit in 14. The test now runs 64, and the script catches all 28 on
 `8485d08`. The failure rates of the other directed tests under their defects were not measured.
+
+## Faults and checks of a seed
+
+`--store-grace` is 4 s instead of 15 s, and with an odd number of shards, deletes expire after 200 ms.
+
+| Target | Faults |
+|---|---|
+| Process | crash of one or all nodes, with the cache kept, emptied or corrupted; pause, also at a chosen store request of a takeover; blocked thread pools; drain; join |
+| Clock | rates that differ by up to 4.7%; wall clock errors of up to a day; forward jumps of the monotonic clock, after which that node's lease PUTs fail for 1.5 s; pauses that stop it, after which it catches up only where the [clock assumption](../docs/guarantees.md#clocks) requires that |
+| Network | loss, delay and reordering; two-way, one-way and partial partitions; loss or delay of one message type |
+| Store | errors, 409, lost replies, requests that take effect late or after their sender has died, long tails; outages per node, method or object kind; bursts of wrong 404s; a manifest, segment or table file that is missing for a while |
+| Operator | paused merges, flush, forced merge, deletion and re-creation of a second index, also with another mapping while every node is asked about it; fields that are added to a third index under writes and searches; a staging node on a copy of the store |
+
+| Failure | Meaning |
+|---|---|
+| `lost write` | An acknowledged or observed write is missing after the final restart |
+| `partial write`, `partial read` | A batch is stored, or visible, on only some of its shards |
+| `duplicate write` | A request was applied twice |
+| `refused write applied` | A write that failed with a retryable error took effect |
+| `early acknowledgement`, `dirty read` | A write was acknowledged, or visible, before the store held it |
+| `stale read` | A read missed a write that was acknowledged or read before it started |
+| `wrong answer`, `wrong result`, `write order` | Rows, item results or the order of writes differ from the model |
+| `wrong total`, `wrong aggregation`, `wrong order`, `wrong score` | The match count, the `terms` and `stats` of the prices, the order of hits or a vector score differs from the model |
+| `coverage` | In 256 seeds, no fault of some kind took effect. A partition, for example, counts only if it lost or delayed a message |
+| `liveness` | Without faults, the cluster is not green in 15 s, a node fails requests for 10 s, or merges stop |
+| `leak` | After 150 idle seconds the store has obsolete WAL segments, files or indexes (2% of seeds) |
+| `panic`, `unexpected error` | A task panicked, or a request failed with an error that no fault explains |

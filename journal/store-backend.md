@@ -94,3 +94,20 @@ CPU time was within 2% for all four.
 At the target load the store uses 1.8-2.1 cores, 85% of it in the kernel. A profile of the first version showed page cache
 writes (23%), futex wake-ups (15%), `fdatasync` (15%) and sockets (16%), and no hashing. `O_DIRECT` would remove the first,
 but would send every GET to the disk; it was not tried.
+
+## Throughput, before release 0.3.0
+
+The load is conditional PUTs of 40-400 KB, deleted about 2 s later, beside 48 MiB multipart uploads that are each read
+back by range. With the default 20-80 ms, a store with no overhead would show p50 50.0 ms and p99 79.4 ms.
+
+| PUT/s | Uploads, and reads again | Duration | PUT p50 | p99 | p99.9 | Max | Store CPU | Peak memory |
+|---|---|---|---|---|---|---|---|---|
+| 800 | 100 MiB/s | 10 s | 49.6 ms | 80.3 ms | 81.4 ms | 124 ms | 1.0 cores | 109 MiB |
+| 1,500 | 300 MiB/s | 60 s | 51.0 ms | 80.3 ms | 91.9 ms | 151 ms | 2.1 cores | 186 MiB |
+
+These are single runs over loopback on a 32-core AMD EPYC VM with ext4 (no journal) on a virtual disk, shared with
+compile jobs. Over 80% of the CPU time is in the kernel. With `freshdex store` running:
+
+```sh
+cargo run --release -p freshdex-store --example store_load -- http://127.0.0.1:9000 1500 300 60
+```

@@ -93,3 +93,37 @@ excess length could beat its last neighbor.
   because a vector's second record often lies in another cluster.
 - Raising every cell's norm to the median fixed new clusters (0.966), but not grown norms (0.766).
 - The cost on unchanged reference data with the inner product is 94 probes instead of 69, at recall 0.991 instead of 0.979.
+
+## Recall by stage on real embeddings, before release 0.3.0
+
+```sh
+freshdex dev &
+python examples/debian_catalog/recall.py --seed 2 --url http://127.0.0.1:9200 http://127.0.0.1:9201 http://127.0.0.1:9202
+```
+
+The rows are Debian's 63,642 packages, embedded in 384 dimensions by `all-MiniLM-L6-v2`; see the
+[example](../examples/debian_catalog/README.md) for its set-up. They are loaded section by section into an empty index on
+three nodes, so early rows are unlike later ones. They are then rewritten in that order with a random rotation, as after
+a change of the embedding model.
+
+Each figure is recall@10 of 200 queries, sent directly after the stage's last write, against an exact search in NumPy. A
+hit that ties with the tenth neighbor counts as found. A query is a package's description or one to three of its words.
+
+| Stage | Descriptions | 1-3 words | 1-3 words, section = python |
+|---|---|---|---|
+| 100 rows | 1.000 | 1.000 | - |
+| 300 rows | 1.000 | 1.000 | - |
+| 900 rows | 0.999 | 1.000 | - |
+| 2700 rows | 0.999 | 0.999 | - |
+| 8100 rows | 1.000 | 0.998 | - |
+| 24300 rows | 1.000 | 1.000 | - |
+| 63642 rows | 0.992 | 0.992 | 1.000 |
+| 5% rotated, rotated queries | 0.999 | 0.999 | 1.000 |
+| 5% rotated, original queries | 0.991 | 0.992 | 1.000 |
+| 15% rotated, rotated queries | 0.999 | 1.000 | 1.000 |
+| 15% rotated, original queries | 0.992 | 0.993 | 1.000 |
+| 30% rotated, rotated queries | 1.000 | 1.000 | 1.000 |
+| 30% rotated, original queries | 0.994 | 0.996 | 1.000 |
+| 60% rotated, rotated queries | 0.997 | 0.994 | 1.000 |
+| 60% rotated, original queries | 0.998 | 0.995 | 1.000 |
+| 100% rotated, rotated queries | 0.996 | 0.994 | 1.000 |

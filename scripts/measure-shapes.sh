@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `freshdex bench` with each workload shape on one node, at two table sizes, and prints the costs relative to the
-# reference shape. docs/workload-shapes.md has the results.
+# reference shape. journal/workload-shapes.md has earlier results.
 set -euo pipefail
 # shellcheck source=common.sh
 source "$(dirname "$0")/common.sh"

@@ -1,4 +1,4 @@
-"""Compares two responses. Whatever is ignored names its row in "Differences" of docs/compatibility.md."""
+"""Compares two responses. Whatever is ignored names its row in docs/compatibility.md or in README.md."""
 
 import math
 from collections.abc import Iterator
