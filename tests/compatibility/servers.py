@@ -6,6 +6,7 @@ import os
 import pwd
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -86,6 +87,15 @@ def wait_until(is_ready: Callable[[], bool], process: subprocess.Popen[bytes], l
             log = log_path.read_text()[-4000:]
             raise RuntimeError(f"{process.args!r} exited, or was not ready within {START_TIMEOUT_SECONDS} s:\n{log}")
         time.sleep(0.1)
+
+
+@contextmanager
+def reserve_port() -> Iterator[int]:
+    """Yields a loopback port for a server that sets SO_REUSEADDR. The kernel assigns it to no other socket."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
 
 
 @contextmanager

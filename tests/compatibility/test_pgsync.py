@@ -6,7 +6,6 @@ FRESHDEX_BINARY names the binary. pgsync, PostgreSQL's programs, redis-server an
 import itertools
 import json
 import os
-import socket
 import subprocess
 import threading
 import unittest
@@ -14,7 +13,7 @@ from contextlib import closing
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-from servers import REPOSITORY_ROOT, Connection, run_freshdex
+from servers import REPOSITORY_ROOT, Connection, reserve_port, run_freshdex
 
 REFUSAL = {"status": 429, "error": {"type": "rejected_execution_exception", "reason": "overloaded"}}
 
@@ -53,20 +52,14 @@ class ProxyHandler(BaseHTTPRequestHandler):
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
 
 
-def find_free_ports() -> tuple[str, str]:
-    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        return str(first.getsockname()[1]), str(second.getsockname()[1])
-
-
 class PgsyncTest(unittest.TestCase):
     def test_example_follows_every_change_despite_refusals(self) -> None:
         with run_freshdex(Path(os.environ["FRESHDEX_BINARY"])) as nodes, RefusingProxy(nodes[0].url) as proxy:
             threading.Thread(target=proxy.serve_forever).start()
-            postgresql_port, redis_port = find_free_ports()
             environment = os.environ | {
                 "FRESHDEX_URL": f"http://127.0.0.1:{proxy.server_port}",
-                "PGPORT": postgresql_port,
-                "REDIS_PORT": redis_port,
+                "PGPORT": str(self.enterContext(reserve_port())),
+                "REDIS_PORT": str(self.enterContext(reserve_port())),
                 "ELASTICSEARCH_HTTP_COMPRESS": "false",
             }
             try:

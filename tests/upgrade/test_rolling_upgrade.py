@@ -3,16 +3,15 @@
 import os
 import secrets
 import signal
-import socket
 import subprocess
 import tempfile
 import time
 import unittest
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 
-from servers import Connection, Json, Request, Response
+from servers import Connection, Json, Request, Response, reserve_port
 
 OLD_BINARY = Path(os.environ["FRESHDEX_RELEASE_BINARY"])
 NEW_BINARY = Path(os.environ["FRESHDEX_BINARY"])
@@ -55,17 +54,11 @@ SEARCHES: list[Json] = [
 ]
 
 
-def find_free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
-
-
 class UpgradeTest(unittest.TestCase):
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="freshdex-upgrade-")))
         self.environment = {"AWS_ACCESS_KEY_ID": "local", "AWS_SECRET_ACCESS_KEY": secrets.token_hex(20)}
-        self.store_port, *self.ports = find_free_ports(1 + len(NODES))
+        self.store_port, *self.ports = (self.enterContext(reserve_port()) for _ in range(1 + len(NODES)))
         self.urls = [f"http://127.0.0.1:{port}" for port in self.ports]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.answers: dict[str, list[Json]] = {}
@@ -255,7 +248,7 @@ class UpgradeTest(unittest.TestCase):
         paused = self.processes[coordinator]
         paused.send_signal(signal.SIGSTOP)
         # A replacement with the same name lets the version rise at once.
-        [self.ports[coordinator]] = find_free_ports(1)
+        self.ports[coordinator] = self.enterContext(reserve_port())
         self.urls[coordinator] = f"http://127.0.0.1:{self.ports[coordinator]}"
         self.start_node(coordinator, NEW_BINARY, "replacement-cache")
         self.wait_until_green()
