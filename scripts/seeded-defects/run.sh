@@ -11,6 +11,7 @@ mapfile -t patches < <(realpath "$@")
 cd "$(dirname "$0")/../.."
 
 readonly seed_count=${SEED_COUNT:-20000} thread_count=${THREAD_COUNT:-$(nproc)}
+readonly combine_script=$PWD/scripts/seeded-defects/combine_defects.py
 copy_directory=$(mktemp -d)
 trap 'rm -rf "$copy_directory"' EXIT
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$PWD/target}/seeded-defects
@@ -19,13 +20,14 @@ export CARGO_PROFILE_RELEASE_INCREMENTAL=true
 readonly simulation=$CARGO_TARGET_DIR/release/freshdex-simulation
 git archive "${COMMIT:-HEAD}" | tar --extract --touch --directory "$copy_directory"
 cd "$copy_directory"
+missed_count=0
 
 run_cargo() {
   cargo "$1" --quiet --release -p freshdex-simulation "${@:2}"
 }
 
 build_simulation() {
-  run_cargo build 2>build.log || { cat build.log >&2 && return 2; }
+  run_cargo build --bins --test simulation 2>build.log || { cat build.log >&2 && return 2; }
 }
 
 # Prints the first failed seed of the directed test $1 or, if that is empty, of the random scenario.
@@ -38,19 +40,12 @@ find_failure() {
   fi 2>/dev/null | grep --invert-match 'incomplete schedule' | grep --max-count 1 '^seed ' || true
 }
 
-build_simulation
-cp "$simulation" unpatched-simulation
-mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}")
-((${#test_names[@]} == 0)) || run_cargo test --test simulation -- "${test_names[@]}" >test.log || { cat test.log >&2 && exit 2; }
-missed_count=0
-for patch in "${patches[@]}"; do
-  name=$(basename "$patch" .patch)
-  test_name=$(sed -n 's/^Test: //p' "$patch")
-  patch --quiet --no-backup-if-mismatch --strip 1 <"$patch"
-  failure="(it does not compile)"
-  if build_simulation; then
-    failure=$(find_failure "$test_name")
-  fi
+# Reports whether the current build fails with the defect of the patch $1.
+check_defect() {
+  local name test_name failure
+  name=$(basename "$1" .patch)
+  test_name=$(sed -n 's/^Test: //p' "$1")
+  failure=$(FRESHDEX_DEFECT=$name find_failure "$test_name")
   # The defect is caught only if the same run passes without it.
   if [[ $failure =~ ^seed\ ([0-9]+) ]] &&
     { [[ -n $test_name ]] || ./unpatched-simulation --first-seed "${BASH_REMATCH[1]}" >/dev/null; }; then
@@ -59,6 +54,24 @@ for patch in "${patches[@]}"; do
     echo "MISSED $name ${failure:0:160}"
     missed_count=$((missed_count + 1))
   fi
+}
+
+cp -R crates original-crates
+python3 "$combine_script" "${patches[@]}" >separate-patches
+build_simulation
+cp "$simulation" unpatched-simulation
+mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}")
+((${#test_names[@]} == 0)) || run_cargo test --test simulation -- "${test_names[@]}" >test.log || { cat test.log >&2 && exit 2; }
+for patch in "${patches[@]}"; do
+  grep --quiet --line-regexp --fixed-strings "$patch" separate-patches || check_defect "$patch"
+done
+
+mapfile -t separate_patches <separate-patches
+cp -R original-crates/. crates
+for patch in "${separate_patches[@]}"; do
+  patch --quiet --no-backup-if-mismatch --strip 1 <"$patch"
+  build_simulation
+  check_defect "$patch"
   patch --quiet --no-backup-if-mismatch --strip 1 --reverse <"$patch"
 done
 ((missed_count == 0))
