@@ -12,9 +12,12 @@ cd "$(dirname "$0")/../.."
 
 readonly seed_count=${SEED_COUNT:-20000} thread_count=${THREAD_COUNT:-$(nproc)}
 readonly combine_script=$PWD/scripts/seeded-defects/combine_defects.py
-copy_directory=$(mktemp -d)
-trap 'rm -rf "$copy_directory"' EXIT
-export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$PWD/target}/seeded-defects
+CARGO_TARGET_DIR=$(realpath -m "${CARGO_TARGET_DIR:-target}/seeded-defects")
+export CARGO_TARGET_DIR
+# A fixed path keeps the builds of later runs incremental.
+readonly copy_directory=$CARGO_TARGET_DIR/source
+rm -rf "$copy_directory"
+mkdir -p "$copy_directory"
 export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
 export CARGO_PROFILE_RELEASE_INCREMENTAL=true
 readonly simulation=$CARGO_TARGET_DIR/release/freshdex-simulation
@@ -27,7 +30,7 @@ run_cargo() {
 }
 
 build_simulation() {
-  run_cargo build --bins --test simulation 2>build.log || { cat build.log >&2 && return 2; }
+  run_cargo build --message-format short --bins --test simulation 2>build.log || { cat build.log >&2 && return 2; }
 }
 
 # Prints the first failed seed of the directed test $1 or, if that is empty, of the random scenario.
