@@ -49,7 +49,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [repeated-segments](repeated-segments.md) | WAL objects that repeat their predecessor, and the interval |
 | [shared-logs](shared-logs.md) | One log for a node's shards of an index |
 | [snapshots](snapshots.md) | Snapshots, clones and restores to a time |
-| [log-pool](log-pool.md) | One log for a node's quiet indexes (off) |
+| [log-pool](log-pool.md) | One log for a node's quiet indexes |
 
 ## Storage engine
 

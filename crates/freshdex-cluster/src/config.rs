@@ -22,8 +22,7 @@ pub struct NodeConfig {
     /// `usize::MAX` turns that off. See `journal/shared-logs.md`.
     pub min_sharing_shard_count: usize,
     /// A node with replicas of at least this many indexes pools the records of its quiet shards, if
-    /// `repeats_wal_segments` is set. With 16, a node with 334 quiet indexes sends 56 PUTs a second. It is off because
-    /// no independent history check has passed on it; set it to 16 after one. See `journal/log-pool.md`.
+    /// `repeats_wal_segments` is set. `usize::MAX` turns that off. See `journal/log-pool.md`.
     pub min_pooling_index_count: usize,
     /// Sends each WAL segment twice instead of repeating it, which also hides the slow PUTs of a shard with few writes.
     /// It is off because it doubles the WAL's PUTs; turn it on for such shards on a store with a long latency tail.
@@ -84,7 +83,7 @@ impl Default for NodeConfig {
             wal_interval: None,
             repeats_wal_segments: true,
             min_sharing_shard_count: 5,
-            min_pooling_index_count: usize::MAX,
+            min_pooling_index_count: 16,
             duplicates_wal_puts: false,
             confirms_epochs_after_silence: true,
             freeze_bytes: 128 << 20,

@@ -6,6 +6,9 @@
 //!
 //! A *pass* ends before the second checkpoint that the standby has not installed, which bounds its memtables. The
 //! standby keeps subscribing, and each `StreamExpired` without a running pass starts the next one.
+//!
+//! Invariant: a segment is applied only if a manifest that was read after it still retains its position. A pooled segment
+//! has a shorter copy, and a late PUT can store either form at a position that has been collected.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,7 +30,7 @@ use crate::commit::sequencer::CommitSequencer;
 use crate::metrics::Counter;
 use crate::rpc::Context;
 
-/// The reader sends batches in chunks of this size, and is at most [`MAX_QUEUED_CHUNK_COUNT`] of them ahead of the engine.
+/// The reader sends batches in chunks of this size. One GET of the manifest confirms up to [`MAX_QUEUED_CHUNK_COUNT`].
 const CHUNK_BYTES: usize = 1 << 20;
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 
@@ -90,6 +93,10 @@ struct LogReader {
     sender: mpsc::Sender<BatchChunk>,
 }
 
+fn create_retention_error() -> Error {
+    Error::unavailable("the store no longer retains its log")
+}
+
 impl LogReader {
     async fn run_pass(&self) -> Result<()> {
         let read_manifest = || self.storage.read_stored_manifest();
@@ -101,7 +108,7 @@ impl LogReader {
             ));
         }
         let retained_start = (manifest.find_replay_point(self.received_through))
-            .ok_or_else(|| Error::unavailable("the store no longer retains its log"))?;
+            .ok_or_else(create_retention_error)?;
         self.storage.announce_manifest(manifest.revision);
         let installed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
         // The owner would release the first of these checkpoints once the standby has received the second.
@@ -114,22 +121,49 @@ impl LogReader {
             return Ok(());
         }
         let log = manifest.get_log_stream(self.events.key);
-        self.send_batches(log, retained_start.max(self.replay_point), limit)
-            .await
+        let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
+        let read = self.read_batches(log, retained_start.max(self.replay_point), limit, sender);
+        futures::try_join!(read, self.confirm_chunks(chunks)).map(drop)
     }
 
-    /// Sends the batches from `position` on that have committed at or below `limit`, which must be settled.
-    async fn send_batches(
+    /// Passes each chunk to the engine once the manifest shows that its first segment had not been collected.
+    async fn confirm_chunks(
+        &self,
+        mut receiver: mpsc::Receiver<(LogPosition, BatchChunk)>,
+    ) -> Result<()> {
+        let mut chunks = Vec::new();
+        while receiver
+            .recv_many(&mut chunks, MAX_QUEUED_CHUNK_COUNT)
+            .await
+            > 0
+        {
+            let read_manifest = || self.storage.read_stored_manifest();
+            let manifest = self.events.retry_operation(read_manifest).await;
+            for (first_position, chunk) in chunks.drain(..) {
+                if first_position < manifest.get_log_start() {
+                    return Err(create_retention_error());
+                }
+                // The receiver is dropped only together with this task.
+                _ = self.sender.send(chunk).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the batches from `position` on that have committed at or below `limit`, which must be settled. Each chunk
+    /// has the position of the first segment that was read for it.
+    async fn read_batches(
         &self,
         mut log: LogStream,
         mut position: LogPosition,
         limit: Timestamp,
+        sender: mpsc::Sender<(LogPosition, BatchChunk)>,
     ) -> Result<()> {
         let host = &self.events.host;
         // Requests stay unfinished while the engine is busy, which says nothing about the store.
         let store = (host.transfer_store.without_tracking()).with_class(RequestClass::Recovery);
         let mut sequencer = CommitSequencer::default();
-        let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
+        let (mut chunk, mut chunk_bytes, mut chunk_start) = (Vec::new(), 0, None);
         let mut attempt_count = 0;
         let may_have_links =
             (host.config).shares_logs(host.find_index(self.events.key)?.shards.len());
@@ -140,14 +174,15 @@ impl LogReader {
             let mut segments = pin!(read_stream(&store, &log, position));
             while let Some(segment) = segments.try_next().await? {
                 (position, attempt_count) = (segment.position.to_next(), 0);
+                let first_position = *chunk_start.get_or_insert(segment.position);
                 sequencer.push_segment(&segment)?;
                 chunk_bytes += segment.records.iter().map(Bytes::len).sum::<usize>();
                 chunk.extend(std::iter::from_fn(|| sequencer.pop_batch(limit)).map(Arc::new));
                 let is_complete = sequencer.get_final_timestamp() >= limit;
                 if is_complete || chunk_bytes >= CHUNK_BYTES {
-                    chunk_bytes = 0;
-                    // The receiver is dropped only together with this task.
-                    _ = self.sender.send(std::mem::take(&mut chunk)).await;
+                    (chunk_bytes, chunk_start) = (0, None);
+                    // The receiver is dropped only together with this future.
+                    _ = (sender.send((first_position, std::mem::take(&mut chunk)))).await;
                 }
                 if is_complete {
                     return Ok(());

@@ -101,7 +101,7 @@ pub struct NodeArgs {
     #[arg(default_value_t = (NodeConfig::default().freeze_bytes >> 20) as u32)]
     memtable_mib: u32,
 
-    /// Flush a shard's memtables at this age
+    /// Flush a shard's memtables at this age. With 16 or more indexes, a quiet shard waits 30 times as long, up to 5m
     #[arg(long, env = "FRESHDEX_FLUSH_INTERVAL", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "10s")]
     flush_interval: Duration,

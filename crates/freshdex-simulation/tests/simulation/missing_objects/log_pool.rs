@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use freshdex_core::service::ShardOperations;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::workload::Workload;
-use freshdex_wal::{is_link_size, is_seal_size};
+use freshdex_wal::{LogPosition, Urgency, WalWriter, is_link_size, is_seal_size};
 use futures::future::{join_all, try_join_all};
 
 use super::*;
@@ -257,6 +258,94 @@ fn red_index_stops_no_other_and_retains_no_pool() {
 }
 
 #[test]
+fn quarantined_index_stops_no_other_and_retains_no_deleted_index() {
+    run_directed_with_config(2, THREE_NODES, &create_pooling_config(), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let workloads = fixture.create_pooled_indexes(3, THREE_NODES).await?;
+        write_to_indexes(&workloads, SECOND).await?;
+        let index = workloads[2].index.clone();
+        let write = fixture.owner.call_node(|node| async move {
+            let malformed = ShardOperations {
+                shard_id: 0,
+                operation_count: 1,
+                encoded: Bytes::from_static(&[0xFE; 9]),
+            };
+            node.write_batch(&index, vec![malformed]).await
+        });
+        ensure!(
+            matches!(write.await, Some(Err(_))),
+            "the write did not fail"
+        );
+        sleep(5 * SECOND).await;
+        write_to_indexes(&workloads[..2], 5 * SECOND).await?;
+        let gateway = cluster.choose_gateway().await;
+        let deletion = gateway.call_node(|node| async move {
+            node.delete_index("quiet-1").await?;
+            node.get_cluster_status().await
+        });
+        let status = deletion.await.context("the gateway was killed")??;
+        let mut reasons = status.shards.iter().flat_map(|shard| &shard.reason);
+        ensure!(
+            reasons.any(|reason| reason.contains("quarantined")),
+            "incomplete schedule: {status:?}"
+        );
+        // An open segment is stored within 6 minutes.
+        sleep(380 * SECOND).await;
+        let segments = fixture.list_pool_segments();
+        ensure!(
+            !segments.values().any(has_rows),
+            "leak: {:?}",
+            segments.keys()
+        );
+        let deletion = gateway.call_node(|node| async move { node.delete_index("quiet-2").await });
+        deletion.await.context("the gateway was killed")??;
+        check_indexes(&workloads[..1]).await
+    });
+}
+
+#[test]
+fn overloaded_index_stops_no_other_and_fills_no_pool() {
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 2,
+        standby_count: 0,
+    };
+    let config = NodeConfig {
+        freeze_bytes: 512 << 10,
+        ..create_pooling_config()
+    };
+    run_directed_with_config(2, topology, &config, async |fixture| {
+        let quiet_topology = Topology {
+            shard_count: 1,
+            ..topology
+        };
+        let workloads = fixture.create_pooled_indexes(2, quiet_topology).await?;
+        let (workload, gateway) = (&fixture.workload, &fixture.owner);
+        workload.cluster.store.add_rule(20 * SECOND, |request| {
+            let is_file_put =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::TableFile);
+            (is_file_put && request.shard_id == Some(1)).then_some(StoreFault::Fail)
+        });
+        let overload = async {
+            let mut writes = Vec::new();
+            for _ in 0..150 {
+                writes.push(workload.send_write_to_shards(gateway, &[1], 50 << 10));
+                sleep(SECOND / 10).await;
+            }
+            let pool_bytes: usize = fixture.list_pool_segments().values().map(Bytes::len).sum();
+            (pool_bytes, join_all(writes).await)
+        };
+        let (result, (pool_bytes, results)) =
+            futures::join!(write_to_indexes(&workloads, 15 * SECOND), overload);
+        result?;
+        ensure!(results.contains(&false), "incomplete schedule: no refusal");
+        ensure!(pool_bytes < 2 << 20, "the pool has {pool_bytes} bytes");
+        sleep(10 * SECOND).await;
+        check_indexes(&workloads).await
+    });
+}
+
+#[test]
 fn shards_are_red_until_the_objects_of_their_pool_are_back() {
     run_directed_with_config(6, THREE_NODES, &create_pooling_config(), async |fixture| {
         fixture.flush_index().await?;
@@ -361,6 +450,83 @@ fn standby_of_a_pooled_shard_catches_up_from_its_own_log() {
         let reopen_count = fixture.sum_counters("standby_reopens").await;
         ensure!(
             batch_count > 0 && reopen_count == 0,
+            "{batch_count} batches and {reopen_count} reopens"
+        );
+        Ok(())
+    });
+}
+
+/// Returns a segment for `path` that has no record.
+fn create_empty_segment(path: &str) -> Option<Bytes> {
+    let (position, now) = (LogPosition::parse_path(path)?, Duration::ZERO);
+    let mut writer = WalWriter::new(String::new(), position.epoch, Duration::ZERO);
+    loop {
+        writer.append_record(now, Urgency::Immediate, |_| {});
+        let segment = writer.poll_segment(now, |_| {})?;
+        if segment.position == position {
+            return Some(segment.content);
+        }
+        writer.complete_upload(now, segment.position);
+    }
+}
+
+/// While the standby's GETs are in flight, its log expires, and late PUTs store its segments again, one as a shorter copy.
+#[test]
+fn standby_applies_no_copy_at_a_position_that_was_collected() {
+    let topology = Topology {
+        shard_count: 1,
+        ..THREE_NODES
+    };
+    let config = NodeConfig {
+        max_stream_bytes: 0,
+        max_checkpoint_age: 8 * SECOND,
+        ..create_pooling_config()
+    };
+    run_directed_with_config(4, topology, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.flush_index().await?;
+        sleep(SECOND).await;
+        let (owner, loss) = ([fixture.owner.process.machine], LinkFault::Lose(1.0));
+        let others = &fixture.other_machines;
+        (cluster.network).add_selective_fault(
+            &owner,
+            others,
+            Some("Replication"),
+            loss,
+            6 * SECOND,
+        );
+        let read_count = Arc::<AtomicUsize>::default();
+        let rule_read_count = read_count.clone();
+        cluster.store.add_rule(20 * SECOND, move |request| {
+            let is_held = (request.method, request.object_kind)
+                == (Method::Get, ObjectKind::Segment)
+                && request.machine != owner[0];
+            rule_read_count.fetch_add(is_held.into(), Relaxed);
+            is_held.then_some(StoreFault::Hold)
+        });
+        let collection = sleep(20 * SECOND - SECOND / 20);
+        let writes = async {
+            for _ in 0..2 {
+                fixture.send_writes(&fixture.owner, SECOND).await;
+                fixture.flush_index().await?;
+            }
+            Ok::<_, anyhow::Error>(fixture.list_shard_objects("wal/"))
+        };
+        let mut segments = futures::join!(writes, collection).0?;
+        let (path, content) = (segments.iter_mut())
+            .find(|(_, content)| has_rows(content))
+            .context("no segment has rows")?;
+        ensure!(
+            read_count.load(Relaxed) > 0 && !fixture.list_shard_objects("wal/").contains_key(path),
+            "incomplete schedule: {read_count:?} reads of {path}"
+        );
+        *content = create_empty_segment(path).context("no segment")?;
+        fixture.put_objects(segments);
+        sleep(5 * SECOND).await;
+        let batch_count = fixture.sum_counters("catch_up_batches").await;
+        let reopen_count = fixture.sum_counters("standby_reopens").await;
+        ensure!(
+            batch_count == 0 && reopen_count > 0,
             "{batch_count} batches and {reopen_count} reopens"
         );
         Ok(())
