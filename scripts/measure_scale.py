@@ -22,6 +22,7 @@ from measure_pauses import (
     Call,
     Cluster,
     Json,
+    Node,
     create_bulk,
     get_percentile_ms,
     list_latencies,
@@ -36,9 +37,12 @@ MAPPINGS = {"properties": {"price": {"type": "integer"}, "brand": {"type": "keyw
 async def read_totals(cluster: Cluster) -> dict[str, float]:
     """Returns the sum of each metric over all nodes and labels, and the time as `seconds`."""
     totals: dict[str, float] = defaultdict(float, seconds=time.monotonic())
-    for _, content in await asyncio.gather(*(node.send_request("GET", "/metrics") for node in cluster.nodes)):
+    nodes = [node for node in cluster.nodes if node.receives_load]
+    for _, content in await asyncio.gather(*(node.send_request("GET", "/metrics") for node in nodes)):
         for name, value in re.findall(r"^freshdex_(\w+)_total\S* (\S+)$", content.decode(), re.MULTILINE):
             totals[name] += float(value)
+    store = Node("store", cluster.nodes[0].port - 1, [], cluster.processes[0])
+    totals["store_list_requests"] = json.loads((await store.send_request("GET", "/_store/stats"))[1])["list_requests"]
     return totals
 
 
@@ -47,7 +51,8 @@ async def measure_rates(cluster: Cluster, seconds: float) -> dict[str, float]:
     await asyncio.sleep(seconds)
     after = await read_totals(cluster)
     names = {"cores": "process_cpu_seconds", "messages": "peer_messages"}
-    names |= {"puts": "store_put_requests", "gets": "store_get_requests", "put_bytes": "store_put_bytes"}
+    names |= {"puts": "store_put_requests", "lists": "store_list_requests", "gets": "store_get_requests"}
+    names |= {"put_bytes": "store_put_bytes"}
     duration = after["seconds"] - before["seconds"]
     return {label: round((after[name] - before[name]) / duration, 2) for label, name in names.items()}
 
@@ -92,11 +97,11 @@ async def create_indexes(cluster: Cluster, numbers: range, shard_count: int) -> 
             node = random.choice(cluster.nodes)
             for path, body in [(f"/tenant-{number}", definition), (f"/tenant-{number}/_doc/0", create_row())]:
                 status, content = await node.send_request("PUT", path, body)
-                while status in (429, 503):
+                while status in (429, 503, 504):
                     cluster.writes.append(Call(0, 0, is_success=False))
                     await asyncio.sleep(1)
                     status, content = await node.send_request("PUT", path, body)
-                if status >= 300:
+                if status >= 300 and b"already_exists" not in content:
                     raise SystemExit(f"PUT {path} has failed: {content.decode()}")
 
     await asyncio.gather(*(create_pending() for _ in range(CREATION_CONCURRENCY)))
@@ -164,6 +169,7 @@ async def measure_indexes(cluster: Cluster, options: argparse.Namespace) -> Json
     results["memory_mib"] = read_memory_mib(cluster)
     results["failover"] = await measure_failover(cluster, options)
     load.cancel()
+    results["elections"] = (await read_totals(cluster))["elections"]
     return results | {"memory_mib_after_failover": read_memory_mib(cluster)}
 
 

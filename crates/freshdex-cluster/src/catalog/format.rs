@@ -278,7 +278,7 @@ impl PagedRecord for StoredCatalog {
             shards: Vec::new(),
             ..index.clone()
         };
-        left == right || remove_placements(left) == remove_placements(right)
+        left.is_same(right) || remove_placements(left).is_same(&remove_placements(right))
     }
 
     fn append_indexes(&mut self, object: Self, is_selected: impl Fn(IndexId) -> bool) {

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result};
@@ -24,7 +25,7 @@ use super::{ClusterState, IndexState};
 const MAX_INLINE_INDEX_COUNT: usize = 32;
 
 /// About the encoded size of an index without its mapping.
-const INDEX_BYTES: usize = 1000;
+pub(super) const INDEX_BYTES: usize = 1000;
 
 /// The name of each page's object, by the first index id of the page.
 pub(super) type PageTable = BTreeMap<IndexId, String>;
@@ -77,9 +78,14 @@ fn parse_sequence(path: &str) -> Option<u64> {
     sequence.parse().ok()
 }
 
-async fn read_object<T: PagedRecord>(store: &Store, path: String) -> Result<T> {
+async fn read_content(store: &Store, path: String) -> Result<(String, Bytes)> {
     let object = store.get_object(&path, 0).await;
     let content = object.ok_or_else(|| create_missing_error(&path))?.value;
+    Ok((path, content))
+}
+
+async fn read_object<T: PagedRecord>(store: &Store, path: String) -> Result<T> {
+    let (path, content) = read_content(store, path).await?;
     store
         .run_codec(content.len(), move || T::decode_record(&path, &content))
         .await
@@ -105,16 +111,20 @@ pub(super) async fn read_root<T: PagedRecord>(
     };
     let mut root: T = read_object(store, get_root_path::<T>(incarnation, id)).await?;
     let table = std::mem::take(root.get_page_table());
-    let names = BTreeSet::from_iter(table.values());
+    let names = BTreeSet::from_iter(table.values().cloned());
     let read_pages =
-        |name: &&String| read_object(store, get_path(incarnation, T::PAGE_DIRECTORY, name));
+        |name: &String| read_content(store, get_path(incarnation, T::PAGE_DIRECTORY, name));
     let objects = try_join_all(names.iter().map(read_pages)).await?;
-    for (name, object) in names.into_iter().zip(objects) {
-        root.append_indexes(object, |index_id| {
-            table.get(&get_page_start::<T>(index_id)) == Some(name)
-        });
-    }
-    Ok(root)
+    let size_bytes = objects.iter().map(|(_, content)| content.len()).sum();
+    let decode_pages = move || {
+        for (name, (path, content)) in names.iter().zip(objects) {
+            root.append_indexes(T::decode_record(&path, &content)?, |index_id| {
+                table.get(&get_page_start::<T>(index_id)) == Some(name)
+            });
+        }
+        Ok(root)
+    };
+    store.run_codec(size_bytes, decode_pages).await
 }
 
 fn is_paged(state: &ClusterState) -> bool {
@@ -193,10 +203,7 @@ pub(super) async fn write_root<T: PagedRecord>(store: &Store, root: Root, previo
         let previous = (previous.as_ref()).map(|previous| (&*previous.state, &previous_table));
         let table = create_page_table::<T>(&root, previous);
         let pages = select_pages::<T>(&root.state, &table, &name);
-        let mut stored = T::from(&ClusterState {
-            indexes: BTreeMap::new(),
-            ..ClusterState::clone(&root.state)
-        });
+        let mut stored = T::from(&root.state.clone_without_indexes());
         *stored.get_page_table() = table;
         (stored.encode_record(), pages)
     };

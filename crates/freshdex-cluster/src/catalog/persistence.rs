@@ -24,7 +24,7 @@ use futures::future::OptionFuture;
 use super::format::{
     LeaseRecord, LeaseRecordV1, ObjectId, StateReference, StoredCatalog, StoredState,
 };
-use super::pages::{PagedRecord, Root, list_garbage, read_root, write_root};
+use super::pages::{INDEX_BYTES, PagedRecord, Root, list_garbage, read_root, write_root};
 use super::state::INDEX_IDS_PER_INCARNATION;
 use super::{ClusterState, INDEXES_DIRECTORY};
 
@@ -196,18 +196,38 @@ async fn resolve_state(
     }
     let state = match inline_state {
         Some(state) => state,
-        None => {
-            let (stored, catalog) = futures::try_join!(
-                read_root(store, record.state.incarnation, record.state.state_id),
-                read_root(store, record.state.incarnation, record.state.catalog_id)
-            )?;
-            record.assemble_state(stored, catalog)?
-        }
+        None => read_state(store, record, known).await?,
     };
     if known.revision == 0 {
         check_index_directories(store, &state).await?;
     }
     Ok(Arc::new(state))
+}
+
+/// Keeps a large catalog of `known` that is still current, because each election would otherwise read it on every node.
+async fn read_state(
+    store: &Store,
+    record: &LeaseRecord,
+    known: &Arc<ClusterState>,
+) -> Result<ClusterState> {
+    let reference = record.state;
+    let has_catalog = known.has_many_indexes()
+        && (reference.catalog_id).is_some_and(|id| id.sequence == known.catalog_version);
+    let (stored, catalog) = futures::try_join!(
+        read_root(store, reference.incarnation, reference.state_id),
+        read_root(
+            store,
+            reference.incarnation,
+            reference.catalog_id.filter(|_| !has_catalog)
+        )
+    )?;
+    let (record, known) = (record.clone(), known.clone());
+    let size_bytes = known.indexes.len() * INDEX_BYTES;
+    let assemble_state = move || match has_catalog {
+        true => record.assemble_state(stored, StoredCatalog::from(&*known)),
+        false => record.assemble_state(stored, catalog),
+    };
+    store.run_codec(size_bytes, assemble_state).await
 }
 
 /// Fails if the store has data of an index that was created after `state`, whose id would be assigned again.

@@ -155,6 +155,19 @@ impl ClusterState {
         ClusterVersion(self.cluster_version)
     }
 
+    pub(crate) fn clone_without_indexes(&self) -> Self {
+        Self {
+            members: self.members.clone(),
+            draining: self.draining.clone(),
+            indexes: BTreeMap::new(),
+            deleted_tokens: self.deleted_tokens.clone(),
+            change_tokens: self.change_tokens.clone(),
+            templates: self.templates.clone(),
+            retention: self.retention.clone(),
+            ..*self
+        }
+    }
+
     /// Returns about the encoded size of all definitions. A schema takes up to twice as much as its mapping.
     pub(crate) fn estimate_definition_bytes(&self) -> usize {
         let definitions = self.indexes.values().map(|state| &state.index.definition);
@@ -167,6 +180,11 @@ impl ClusterState {
     pub(crate) fn get_assigned_index_ids(&self) -> Range<IndexId> {
         let first_id = u64::from(self.incarnation) * INDEX_IDS_PER_INCARNATION;
         first_id..first_id + self.created_index_count
+    }
+
+    /// Those that a split has replaced included.
+    pub(crate) fn count_deleted_indexes(&self) -> u64 {
+        self.created_index_count - self.indexes.len() as u64
     }
 
     /// Returns whether `node_id` is a member that does not drain.
@@ -216,7 +234,16 @@ impl ClusterState {
         &'a self,
         previous: &'a Self,
     ) -> impl Iterator<Item = &'a IndexState> {
-        (self.indexes.values()).filter(|index| previous.indexes.get(&index.index.id) != Some(index))
+        let mut old_indexes = previous.indexes.iter().peekable();
+        self.indexes.values().filter(move |index| {
+            while old_indexes
+                .next_if(|(id, _)| **id < index.index.id)
+                .is_some()
+            {}
+            old_indexes
+                .peek()
+                .is_none_or(|(_, old)| !old.is_same(index))
+        })
     }
 
     /// Iterates over the indexes that clients can name.
@@ -250,6 +277,19 @@ impl ClusterState {
 }
 
 impl IndexState {
+    /// Equals `==`, but reads neither definition if they share their allocation.
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        let [definition, other_definition] = [self, other].map(|state| &state.index.definition);
+        (self.index.id, self.creation_token, &self.shards, self.split)
+            == (
+                other.index.id,
+                other.creation_token,
+                &other.shards,
+                other.split,
+            )
+            && (Arc::ptr_eq(definition, other_definition) || definition == other_definition)
+    }
+
     pub(crate) fn list_placements(&self) -> impl Iterator<Item = (ShardKey, &Placement)> {
         (0..)
             .map(|shard_id| ShardKey {

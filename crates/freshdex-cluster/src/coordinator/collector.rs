@@ -25,6 +25,7 @@ pub(super) struct Collector {
     deleted_index_count: u64,
     /// Of the last poll.
     retention: Arc<Retention>,
+    catalog_version: Option<u64>,
     last_period_time: Time,
     /// The state that was durable at `last_period_time`.
     oldest_kept: StateReference,
@@ -39,6 +40,7 @@ impl Collector {
         Self {
             deleted_index_count: 0,
             retention: durable.state.retention.clone(),
+            catalog_version: None,
             last_period_time: now,
             oldest_kept: durable.record.value.state,
             index_task: None,
@@ -55,8 +57,7 @@ impl Collector {
         durable: &DurableState,
     ) {
         let is_period_over = context.get_elapsed(self.last_period_time) >= COLLECTION_INTERVAL;
-        let deleted_index_count =
-            durable.state.created_index_count - durable.state.indexes.len() as u64;
+        let deleted_index_count = durable.state.count_deleted_indexes();
         let previous_retention =
             std::mem::replace(&mut self.retention, durable.state.retention.clone());
         let has_new_retention = !Arc::ptr_eq(&previous_retention, &self.retention);
@@ -70,7 +71,12 @@ impl Collector {
         let indexes = &durable.state.indexes;
         self.ancestor_tasks
             .retain(|index_id, _| indexes.contains_key(index_id) && !has_new_retention);
-        for (&index_id, index) in indexes {
+        let catalog_version = durable.state.catalog_version;
+        let has_new_catalog =
+            self.catalog_version.replace(catalog_version) != Some(catalog_version);
+        for (&index_id, index) in
+            (indexes.iter()).take_while(|_| has_new_catalog || has_new_retention)
+        {
             if index.split.is_none() && !index.index.definition.ancestor_ids.is_empty() {
                 self.ancestor_tasks.entry(index_id).or_insert_with(|| {
                     let task = collect_ancestors(

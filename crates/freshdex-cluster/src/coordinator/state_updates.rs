@@ -233,9 +233,12 @@ impl StateSender {
             revision: state.revision,
             catalog_version: state.catalog_version,
         };
-        self.changes
-            .retain(|part, _| part.is_none_or(|index_id| state.indexes.contains_key(&index_id)));
-        (self.index_revisions).retain(|index_id, _| state.indexes.contains_key(index_id));
+        if state.count_deleted_indexes() > previous.count_deleted_indexes() {
+            self.changes.retain(|part, _| {
+                part.is_none_or(|index_id| state.indexes.contains_key(&index_id))
+            });
+            (self.index_revisions).retain(|index_id, _| state.indexes.contains_key(index_id));
+        }
         for current in state.list_changed_indexes(&previous) {
             let index_id = &current.index.id;
             self.index_revisions.insert(*index_id, state.revision);
@@ -277,10 +280,11 @@ impl StateSender {
         receivers: impl IntoIterator<Item = NodeId>,
         known_revision: u64,
     ) {
-        let mut state = ClusterState::clone(&self.state);
-        let omitted_ids = (known_revision >= self.min_base_revision
-            && state.get_cluster_version() >= ClusterVersion::V4)
-            .then(|| self.remove_known_indexes(&mut state, known_revision));
+        let (state, omitted_ids) = (known_revision >= self.min_base_revision
+            && self.state.get_cluster_version() >= ClusterVersion::V4)
+            .then(|| self.omit_known_indexes(known_revision))
+            .unzip();
+        let state = state.unwrap_or_else(|| ClusterState::clone(&self.state));
         let mut update = self.remove_known_parts(state.clone(), known_revision);
         if update.estimate_size_bytes() > MAX_ANNOUNCED_BYTES {
             update = self.remove_known_parts(state, self.state.revision);
@@ -308,25 +312,22 @@ impl StateSender {
         }
     }
 
-    /// Removes the indexes that have not changed after `known_revision`, and returns their ids.
-    fn remove_known_indexes(
-        &self,
-        state: &mut ClusterState,
-        known_revision: u64,
-    ) -> Vec<Range<IndexId>> {
+    /// Returns the state without the indexes that have not changed after `known_revision`, and their ids.
+    fn omit_known_indexes(&self, known_revision: u64) -> (ClusterState, Vec<Range<IndexId>>) {
         let mut ranges: Vec<Range<IndexId>> = Vec::new();
-        let mut changed_indexes = BTreeMap::new();
-        for (index_id, index) in std::mem::take(&mut state.indexes) {
-            if self.index_revisions.get(&index_id) > Some(&known_revision) {
-                changed_indexes.insert(index_id, index);
+        let mut state = self.state.clone_without_indexes();
+        let mut revisions = self.index_revisions.iter().peekable();
+        for (&index_id, index) in &self.state.indexes {
+            let revision = revisions.next_if(|(id, _)| **id == index_id);
+            if revision.is_some_and(|(_, revision)| *revision > known_revision) {
+                state.indexes.insert(index_id, index.clone());
             } else if let Some(last) = ranges.last_mut().filter(|last| last.end == index_id) {
                 last.end += 1;
             } else {
                 ranges.push(index_id..index_id + 1);
             }
         }
-        state.indexes = changed_indexes;
-        ranges
+        (state, ranges)
     }
 
     pub(super) fn create_update(&self, known_revision: u64) -> StateUpdate {

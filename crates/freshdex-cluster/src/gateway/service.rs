@@ -548,7 +548,7 @@ impl Service for Gateway {
                 "packet_loss_ratio",
                 self.coordinator.get_packet_loss_ratio().into(),
             ),
-            ("open_replicas", self.replicas.storages.load().len() as f64),
+            ("open_replicas", self.replicas.storages.load().size() as f64),
             (
                 "unflushed_bytes",
                 self.replicas.get_unflushed_bytes() as f64,

@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
 use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_query::CandidateCache;
-use freshdex_runtime::{QueryScheduler, Runtime, Time};
+use freshdex_runtime::{QueryScheduler, Runtime};
 use freshdex_shard::Priority;
 use freshdex_wal::Store;
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ use crate::rpc::{Alternative, Context, Endpoint, EventSink, Request};
 
 const MAX_PENDING_EXPORT_PAGES: usize = 1024;
 
+pub(crate) type StorageMap = rpds::RedBlackTreeMapSync<ShardKey, Arc<ReplicaStorage>>;
+
 pub(crate) struct ReplicaHost {
     pub endpoint: Arc<Endpoint>,
     pub config: Arc<NodeConfig>,
@@ -49,7 +51,7 @@ pub(crate) struct ReplicaHost {
     pub(super) repository_opener: RepositoryOpener,
     pub cache: Arc<dyn Cache>,
     /// Of the open replicas.
-    pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
+    pub storages: ArcSwap<StorageMap>,
     pub pins: Pins,
     pub staging_area: Arc<StagingArea>,
     pub(super) takeover_pacer: OpeningPacer,
@@ -76,8 +78,6 @@ pub(crate) struct ReplicaHost {
     pub(super) memory_quarantine: Arc<MemoryQuarantine>,
     /// Makes the scrubbers of all replicas share one rate.
     pub(super) scrub_lock: tokio::sync::Mutex<()>,
-    /// Makes the garbage collectors of all idle replicas share one rate.
-    pub(super) last_idle_collection_time: Mutex<Time>,
     pub(super) event_sink: EventSink<AddressedEvent>,
 }
 
@@ -129,7 +129,6 @@ impl ReplicaHost {
             apply_markers: Mutex::default(),
             apply_retry_lock: Mutex::default(),
             scrub_lock: tokio::sync::Mutex::default(),
-            last_idle_collection_time: Mutex::default(),
             event_sink,
         }
     }

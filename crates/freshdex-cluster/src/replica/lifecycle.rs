@@ -3,7 +3,6 @@
 //! The engine outlives the roles: what it has applied is committed, so it stays valid through promotion, demotion
 //! and fencing, and keeps answering queries meanwhile. It is reopened if the log is sealed without a segment that it has applied.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use tokio::sync::Notify;
 
 use super::engine::Engine;
 use super::handover::{IncomingHandover, is_handover};
+use super::host::StorageMap;
 use super::log_policy::LogPolicy;
 use super::lost_table::OwnerWithoutTable;
 use super::owner::Owner;
@@ -24,7 +24,6 @@ use super::recovery::{
 };
 use super::recovery_progress::RecoveryMeter;
 use super::schedule::ReplicaProgress;
-use super::storage::ReplicaStorage;
 use super::storage::follower::follow_manifests;
 use super::storage::maintenance::maintain_storage;
 use super::storage::preload::Preloader;
@@ -211,7 +210,7 @@ impl Replica {
         self.is_reopening = false;
         let key = self.events.key;
         update_storages(&self.events.host, |storages| {
-            drop(storages.insert(key, storage.clone()))
+            storages.insert_mut(key, storage.clone())
         });
         let events = EventSender::new(context, &self.events.host, key);
         self.engine = Some(Engine::new(context, storage, writer, events));
@@ -220,7 +219,7 @@ impl Replica {
     pub(super) fn close_engine(&mut self, context: &Context) {
         if let Some(engine) = self.engine.take() {
             update_storages(&self.events.host, |storages| {
-                drop(storages.remove(&self.events.key))
+                storages.remove_mut(&self.events.key);
             });
             // Freeing a large shard takes long enough to miss heartbeats.
             context.runtime.drop_in_background(engine);
@@ -648,11 +647,8 @@ impl Replica {
     }
 }
 
-fn update_storages(
-    host: &ReplicaHost,
-    update: impl FnOnce(&mut BTreeMap<ShardKey, Arc<ReplicaStorage>>),
-) {
-    let mut storages = BTreeMap::clone(&host.storages.load());
+fn update_storages(host: &ReplicaHost, update: impl FnOnce(&mut StorageMap)) {
+    let mut storages = StorageMap::clone(&host.storages.load());
     update(&mut storages);
     host.storages.store(Arc::new(storages));
 }

@@ -173,6 +173,8 @@ pub(crate) struct ReplicaSet {
     /// The replicas for the next report, and those for the next heartbeat.
     advanced_keys: BTreeSet<ShardKey>,
     polled_keys: BTreeSet<ShardKey>,
+    /// The replicas whose flushes, merges or stream were behind at their last poll.
+    backlogged_keys: BTreeSet<ShardKey>,
     next_backlog_check_time: Time,
     cache_cleaner: CacheCleaner,
     deferred_requests: DeferredRequests,
@@ -192,6 +194,7 @@ impl ReplicaSet {
             schedule: PollSchedule::default(),
             advanced_keys: BTreeSet::new(),
             polled_keys: BTreeSet::new(),
+            backlogged_keys: BTreeSet::new(),
             next_backlog_check_time: Time::ZERO,
             cache_cleaner,
             deferred_requests: DeferredRequests::default(),
@@ -224,6 +227,7 @@ impl ReplicaSet {
             tracing::info!(shard = ?key, "closing replica");
             replica.close_engine(context);
             self.schedule.remove_replica(key);
+            self.backlogged_keys.remove(&key);
             self.update_log_member(context, key);
             self.update_pool_member(context, key);
             self.cache_cleaner.record_closed_replica(context.now, key);
@@ -256,6 +260,10 @@ impl ReplicaSet {
         self.replicas.get_mut(&key)
     }
 
+    fn list_backlogged_replicas(&self) -> impl Iterator<Item = &Replica> {
+        (self.backlogged_keys.iter()).filter_map(|key| self.replicas.get(key))
+    }
+
     fn list_unsettled_replicas(&self) -> impl Iterator<Item = &Replica> {
         let keys = self.schedule.unsettled_keys.iter();
         keys.filter_map(|key| self.replicas.get(key))
@@ -276,7 +284,7 @@ impl ReplicaSet {
             self.next_backlog_check_time = context.now + BACKLOG_CHECK_INTERVAL;
             self.host.staging_area.remove_idle_uploads(context.now);
             let backlog_levels = self
-                .list_unsettled_replicas()
+                .list_backlogged_replicas()
                 .map(Replica::get_backlog_level);
             self.host
                 .transfer_throttle
@@ -307,6 +315,12 @@ impl ReplicaSet {
         replica.poll_replica(context, is_housekeeping_due);
         let is_taking_over = replica.is_taking_over();
         let progress = replica.find_settled_progress(context);
+        match progress.is_none()
+            && (replica.get_backlog_level() > 0.0 || replica.has_stream_backlog(context))
+        {
+            true => self.backlogged_keys.insert(key),
+            false => self.backlogged_keys.remove(&key),
+        };
         self.schedule
             .finish_poll(context.now, key, progress, context.wake_time);
         self.polled_keys.insert(key);
@@ -352,7 +366,7 @@ impl ReplicaSet {
 
     /// Returns whether the network limits the stream to a healthy standby.
     pub(crate) fn has_stream_backlog(&self, context: &Context) -> bool {
-        self.list_unsettled_replicas()
+        self.list_backlogged_replicas()
             .any(|replica| replica.has_stream_backlog(context))
     }
 

@@ -91,6 +91,9 @@ pub struct PageCacheStatistics {
     pub paged_index_bytes: u64,
 }
 
+/// With more regions, new ones that certainly fit are only added to the statistics until the next tick.
+const MAX_VISITED_ENTRY_COUNT: usize = 1024;
+
 struct Entry {
     region: Weak<Region>,
     copy_state: CopyState,
@@ -162,7 +165,15 @@ impl PageCache {
             };
             state.entries.insert(key, entry);
         }
-        self.enforce_budget(&mut state);
+        let sizes = regions.iter().map(|(_, region, _)| region.get_size_bytes());
+        state.statistics.resident_bytes += sizes.sum::<usize>() as u64;
+        let statistics = state.statistics;
+        if state.entries.len() <= MAX_VISITED_ENTRY_COUNT
+            || statistics.paged_bytes + statistics.locked_bytes > 0
+            || statistics.resident_bytes > self.get_budget_bytes()
+        {
+            self.enforce_budget(&mut state);
+        }
         drop(state);
         for (_, region, _) in regions.iter().filter(|(_, region, _)| !region.is_paged()) {
             region.load_pages(0..region.get_size_bytes());
@@ -214,12 +225,16 @@ impl PageCache {
         }
     }
 
+    fn get_budget_bytes(&self) -> u64 {
+        let capacity_bytes = self.capacity_bytes.load(Relaxed);
+        capacity_bytes - (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES)
+    }
+
     /// Forgets closed regions, and makes those beyond the budget paged.
     fn enforce_budget(&self, state: &mut State) {
-        let capacity_bytes = self.capacity_bytes.load(Relaxed);
-        let budget_bytes =
-            capacity_bytes - (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
-        let max_locked_bytes = capacity_bytes.saturating_sub(MIN_UNLOCKED_BYTES);
+        let budget_bytes = self.get_budget_bytes();
+        let max_locked_bytes =
+            (self.capacity_bytes.load(Relaxed)).saturating_sub(MIN_UNLOCKED_BYTES);
         let mut statistics = PageCacheStatistics::default();
         let mut first_paged_priority = NOTHING_PAGED;
         // Shards that share a file have regions with the same address. Only the first one counts.

@@ -67,10 +67,12 @@ impl LeaseParameters {
         candidates: Vec<NodeId>,
         store_grace: Duration,
     ) -> Self {
-        let owners: BTreeSet<_> = state
-            .list_placements()
-            .filter_map(|(_, placement)| placement.owner)
-            .collect();
+        let mut owners = BTreeSet::new();
+        for owner in state.list_placements().filter_map(|(_, shard)| shard.owner) {
+            if owners.insert(owner) && candidates.iter().all(|node_id| owners.contains(node_id)) {
+                break;
+            }
+        }
         let find_zone = |node_id: &NodeId| state.members.get(node_id)?.zone.as_ref();
         let mut voters = BTreeSet::from([state.coordinator]);
         for _ in 1..MAX_VOTER_COUNT {

@@ -29,8 +29,11 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Without commits, the directory is listed at this interval, for PUTs that land late and objects that the store has lost.
 pub(super) const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(16);
-/// Between two such passes of a node, which bounds the requests of one with many shards.
-const IDLE_COLLECTION_SPACING: Duration = Duration::from_secs(1);
+/// The interval grows by this for each replica of the node, half of which it usually owns.
+const IDLE_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(500);
+/// With more replicas it grows with their square, so that thousands of idle indexes cost next to no request.
+const MAX_LINEAR_REPLICA_COUNT: u32 = 128;
+const MAX_IDLE_COLLECTION_INTERVAL: Duration = Duration::from_hours(24);
 
 const FIRST_WRITE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -95,7 +98,6 @@ pub(super) async fn collect_garbage_forever(
     let runtime = &events.host.runtime;
     let mut collected_progress = None;
     let mut idle_collection_time = Time::ZERO;
-    let mut reserved_time = None;
     let check_state = LogCheckState::new(runtime.get_time());
     loop {
         let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
@@ -108,17 +110,11 @@ pub(super) async fn collect_garbage_forever(
         }
         let progress = Some((storage.get_manifest().revision, jobs.lock().next));
         let now = runtime.get_time();
-        if progress == collected_progress
-            && (now < idle_collection_time
-                || now
-                    < *reserved_time
-                        .get_or_insert_with(|| reserve_idle_collection(&events.host, now)))
-        {
+        if progress == collected_progress && now < idle_collection_time {
             continue;
         }
         collected_progress = progress;
-        idle_collection_time = now + IDLE_COLLECTION_INTERVAL;
-        reserved_time = None;
+        idle_collection_time = now + choose_idle_interval(&events.host);
         match events
             .retry_operation(|| {
                 collect_garbage(&events.host, storage, jobs, epoch_ends, &check_state)
@@ -166,15 +162,25 @@ pub(super) async fn collect_directory_marker(
             break;
         }
         host.runtime.sleep(FIRST_WRITE_POLL_INTERVAL).await;
+        // An idle replica's housekeeping backs off, and a write resumes it.
+        if host.endpoint.state.load().has_many_indexes() {
+            storage.housekeeping.notified().await;
+        }
     }
     std::future::pending().await
 }
 
-/// Returns the time, at or after `now`, of the node's next pass over an idle shard.
-fn reserve_idle_collection(host: &ReplicaHost, now: Time) -> Time {
-    let mut last_time = host.last_idle_collection_time.lock();
-    *last_time = now.max(*last_time + IDLE_COLLECTION_SPACING);
-    *last_time
+/// Returns the time until an idle shard's next pass. A long one is spread over the second half of its interval.
+fn choose_idle_interval(host: &ReplicaHost) -> Duration {
+    let replica_count = host.storages.load().size() as u32;
+    let factor = replica_count.div_ceil(MAX_LINEAR_REPLICA_COUNT);
+    let interval = IDLE_INTERVAL_PER_REPLICA * replica_count * factor;
+    if interval <= IDLE_COLLECTION_INTERVAL {
+        return IDLE_COLLECTION_INTERVAL;
+    }
+    let permille = 500 + host.runtime.generate_random() % 501;
+    (interval.min(MAX_IDLE_COLLECTION_INTERVAL) * permille as u32 / 1000)
+        .max(IDLE_COLLECTION_INTERVAL)
 }
 
 fn request_flush(storage: &ReplicaStorage) {

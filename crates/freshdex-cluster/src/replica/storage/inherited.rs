@@ -60,10 +60,13 @@ impl ShardFiles {
     /// Like all cached files, they are verified before they are used.
     pub(super) async fn link_inherited_files(&self, host: &ReplicaHost, files: &[FileReference]) {
         let key = self.locations.key;
-        let mut sources: Vec<_> = (host.storages.load().iter())
-            .filter(|(other_key, _)| other_key.index_id == key.index_id)
-            .map(|(other_key, storage)| (*other_key, storage.files.locations.clone()))
-            .collect();
+        let mut sources: Vec<_> = (host
+            .storages
+            .load()
+            .range(ShardKey { shard_id: 0, ..key }..))
+        .take_while(|(other_key, _)| other_key.index_id == key.index_id)
+        .map(|(other_key, storage)| (*other_key, storage.files.locations.clone()))
+        .collect();
         sources.extend(
             self.locations
                 .list_ancestors()

@@ -201,10 +201,14 @@ impl ReplicaStorage {
     }
 
     pub(crate) fn is_merge_forced(&self) -> bool {
-        let table = &self.get_manifest().table;
         let signals = self.signals.lock();
-        signals.merge_through > table.get_merged_timestamp()
-            || signals.purge_through > table.get_purged_timestamp()
+        let (merge_through, purge_through) = (signals.merge_through, signals.purge_through);
+        drop(signals);
+        if merge_through.max(purge_through) == Timestamp::ZERO {
+            return false;
+        }
+        let table = &self.get_manifest().table;
+        merge_through > table.get_merged_timestamp() || purge_through > table.get_purged_timestamp()
     }
 
     pub(crate) fn is_freeze_requested(&self) -> bool {
