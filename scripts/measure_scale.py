@@ -159,7 +159,7 @@ async def measure_indexes(cluster: Cluster, options: argparse.Namespace) -> Json
     load = asyncio.create_task(send_zipf_load(cluster, options))
     await asyncio.sleep(5)
     start_time = time.monotonic()
-    results["busy"] = await measure_rates(cluster, options.seconds)
+    results["busy"] = await measure_rates(cluster, options.load_seconds or options.seconds)
     results["writes"] = summarize_calls(cluster.writes, start_time)
     results["creation_and_write_ms"] = []
     for number in range(options.indexes + 1, options.indexes + 6):
@@ -195,6 +195,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=1, help="the runs per binary")
     parser.add_argument("--rate", type=float, default=100, help="the write requests per second")
     parser.add_argument("--seconds", type=float, default=15, help="the length of each phase")
+    parser.add_argument("--load-seconds", type=float, help="replaces --seconds for the Zipf load before the failover")
     parser.add_argument("--settling-seconds", type=float, default=30, help="the wait after creating the indexes")
     parser.add_argument("--port", type=int, default=9400, help="the first of 1 + 2 * nodes loopback ports")
     parser.add_argument("--log-directory", type=Path, help="keeps the logs of the last run")
