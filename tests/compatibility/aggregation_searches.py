@@ -1,13 +1,12 @@
 """One search per aggregation type, on the catalog of `freshdex bench` and on an index of shops with nested offers."""
 
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
+from generated_indexes import GeneratedIndex
 from query_features import PRICE_RANGES, create_search
 from servers import Json, Request
 
-SHOPS_INDEX_NAME = "shops"
-BULK_ROW_COUNT = 10_000
 CHAIN_COUNT = 20
 SHOP_PROPERTIES = {
     "chain": {"type": "keyword"},
@@ -20,25 +19,19 @@ def draw_location(generator: random.Random) -> list[float]:
     return [round(generator.gauss(10, 5), 5), round(generator.gauss(50, 3), 5)]
 
 
-def list_shop_load_requests(row_count: int, shard_count: int, generator: random.Random) -> Iterator[Request]:
-    def draw_shop() -> Json:
-        offers = [
-            {"color": f"color-{int(generator.expovariate(0.1))}", "price": generator.randrange(20_000)}
-            for _ in range(generator.randint(1, 5))
-        ]
-        return {
-            "chain": f"chain-{generator.randrange(CHAIN_COUNT)}",
-            "location": draw_location(generator),
-            "offers": offers,
-        }
+def create_shop(generator: random.Random, _: int) -> Json:
+    offers = [
+        {"color": f"color-{int(generator.expovariate(0.1))}", "price": generator.randrange(20_000)}
+        for _ in range(generator.randint(1, 5))
+    ]
+    return {
+        "chain": f"chain-{generator.randrange(CHAIN_COUNT)}",
+        "location": draw_location(generator),
+        "offers": offers,
+    }
 
-    settings = {"number_of_shards": shard_count, "number_of_replicas": 0, "index.requests.cache.enable": False}
-    yield Request("PUT", f"/{SHOPS_INDEX_NAME}", {"settings": settings, "mappings": {"properties": SHOP_PROPERTIES}})
-    for start in range(0, row_count, BULK_ROW_COUNT):
-        keys = range(start, min(row_count, start + BULK_ROW_COUNT))
-        lines = [line for key in keys for line in ({"index": {"_id": str(key)}}, draw_shop())]
-        yield Request("POST", f"/{SHOPS_INDEX_NAME}/_bulk?filter_path=errors", lines)
-    yield Request("POST", f"/{SHOPS_INDEX_NAME}/_refresh")
+
+SHOPS = GeneratedIndex("shops", SHOP_PROPERTIES, create_shop)
 
 
 def list_aggregation_searches(rows: list[Json], generator: random.Random) -> dict[str, Callable[[], Request]]:
@@ -55,7 +48,7 @@ def list_aggregation_searches(rows: list[Json], generator: random.Random) -> dic
 
     def aggregate_chain(aggregation: Json) -> Request:
         query = {"term": {"chain": f"chain-{generator.randrange(CHAIN_COUNT)}"}}
-        return Request("POST", f"/{SHOPS_INDEX_NAME}/_search", {"size": 0, "query": query, "aggs": {"a": aggregation}})
+        return Request("POST", f"/{SHOPS.name}/_search", {"size": 0, "query": query, "aggs": {"a": aggregation}})
 
     def aggregate_offers(aggregation: Json) -> Request:
         return aggregate_chain({"nested": {"path": "offers"}, "aggs": {"b": aggregation}})

@@ -11,12 +11,12 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
+from typing import ClassVar
 
-from cpu_measurement import CpuMeter, create_option_parser, print_table, run_system
+from cpu_measurement import COMPILER_THREAD_PATTERN, CpuMeter, create_option_parser, print_table, run_system
 from query_features import INDEX_NAME
 from servers import Connection, Json, Node, Request
 
-COMPILER_THREAD_PATTERN = re.compile(r"C[12] Compiler")
 SLICE_SECONDS = 2
 SALE_SCRIPT = {
     "source": "if (ctx._source.stock >= params.count) { ctx._source.stock -= params.count } else { ctx.op = 'noop' }",
@@ -29,6 +29,8 @@ SCROLL_ID_PATTERN = re.compile(rb'"_scroll_id":"([^"]+)"')
 
 class Features:
     """Each feature runs once, and returns how many rows or requests its CPU time is divided by."""
+
+    sample_rows: ClassVar[list[Json]] = []
 
     def __init__(self, connection: Connection, row_count: int, seed: float) -> None:
         self.connection = connection
@@ -55,6 +57,38 @@ class Features:
         ]
         self.send_request(f"/{INDEX_NAME}/_bulk", list(itertools.chain(*items)))
         return len(items)
+
+    def write_in_bulk(self, create_item: Callable[["Features"], list[Json]]) -> int:
+        self.send_request(f"/{INDEX_NAME}/_bulk", [line for _ in range(100) for line in create_item(self)])
+        return 100
+
+    def draw_patch(self) -> Json:
+        return {"doc": {"price": self.random.randrange(100_000)}}
+
+    def draw_patch_item(self) -> list[Json]:
+        return [{"update": {"_id": self.draw_key(), "retry_on_conflict": 9}}, self.draw_patch()]
+
+    def draw_title_item(self) -> list[Json]:
+        patch = {"doc": {"title": self.random.choice(self.sample_rows)["title"]}}
+        return [{"update": {"_id": self.draw_key(), "retry_on_conflict": 9}}, patch]
+
+    def draw_index_item(self) -> list[Json]:
+        return [{"index": {"_id": self.draw_key()}}, self.random.choice(self.sample_rows)]
+
+    def create_and_delete_rows(self) -> int:
+        keys = [self.draw_name() for _ in range(100)]
+        items = [({"create": {"_id": key}}, self.random.choice(self.sample_rows)) for key in keys]
+        self.send_request(f"/{INDEX_NAME}/_bulk", list(itertools.chain(*items)))
+        self.send_request(f"/{INDEX_NAME}/_bulk", [{"delete": {"_id": key}} for key in keys])
+        return len(keys)
+
+    def patch_one_row(self) -> int:
+        self.send_request(f"/{INDEX_NAME}/_update/{self.draw_key()}?retry_on_conflict=9", self.draw_patch())
+        return 1
+
+    def replace_one_row(self) -> int:
+        self.send_request(f"/{INDEX_NAME}/_doc/{self.draw_key()}", self.random.choice(self.sample_rows), "PUT")
+        return 1
 
     def sell_one_unit(self) -> int:
         self.send_request(
@@ -117,6 +151,12 @@ class Features:
 
 # Each feature with its number of connections. Deletes follow the features that need all rows.
 FEATURES: list[tuple[str, Callable[[Features], int], int]] = [
+    ("Write: price in bulks of 100", partial(Features.write_in_bulk, create_item=Features.draw_patch_item), 32),
+    ("Write: title in bulks of 100", partial(Features.write_in_bulk, create_item=Features.draw_title_item), 32),
+    ("Write: whole row in bulks of 100", partial(Features.write_in_bulk, create_item=Features.draw_index_item), 32),
+    ("Write: create and delete in bulks of 100", Features.create_and_delete_rows, 32),
+    ("Write: price in `_update`", Features.patch_one_row, 200),
+    ("Write: whole row in `PUT _doc`", Features.replace_one_row, 200),
     ("Guarded decrement in bulks of 100, per item", Features.sell_in_bulk, 32),
     ("Guarded decrement in `_update` with `_source`", Features.sell_one_unit, 200),
     (
@@ -188,6 +228,8 @@ def measure_system(system: str, options: argparse.Namespace) -> dict[str, list[f
             connection.send_request(Request("PUT", f"/{INDEX_NAME}/_mapping", {"dynamic": True}))
             connection.send_request(Request("PUT", f"/{INDEX_NAME}/_alias/live"))
             connection.send_request(Request("PUT", "/other", {"settings": {"number_of_shards": 1}}))
+            hits = connection.send_request(Request("POST", SEARCH_PATH, {"size": 5000})).body["hits"]["hits"]
+            Features.sample_rows = [hit["_source"] for hit in hits]
         for name, feature, connection_count in FEATURES:
             if re.search(options.features, name):
                 # Otherwise the merges after an earlier feature would count for this one.

@@ -15,10 +15,13 @@ from contextlib import closing, nullcontext
 from pathlib import Path
 from typing import TypedDict
 
-from aggregation_searches import SHOPS_INDEX_NAME, list_aggregation_searches, list_shop_load_requests
-from comparison import find_mismatches, normalize_value
+from aggregation_searches import SHOPS, list_aggregation_searches
+from comparison import copy_close_distances, find_mismatches, normalize_value
 from cpu_measurement import SYSTEMS, CpuMeter, create_option_parser, run_system
-from query_features import INDEX_NAME, list_features
+from generated_indexes import load_index
+from nested_searches import PRODUCTS, list_nested_searches
+from place_searches import PLACES, list_place_searches
+from query_features import ALIAS_NAME, IN_STOCK, INDEX_NAME, list_features
 from servers import Connection, Json, Node, Request, run_process
 from shop_searches import list_shop_searches
 
@@ -28,6 +31,8 @@ GROUPS = {
     "Shop searches": list_shop_searches,
     "Single features": list_features,
     "Aggregations": list_aggregation_searches,
+    "Nested variants": list_nested_searches,
+    "Places": list_place_searches,
 }
 PHASES = ["merged", "writes"]
 
@@ -51,6 +56,18 @@ def fetch_sample_rows(node: Node, options: argparse.Namespace) -> list[Json]:
     return [document["_source"] | {"_id": document["_id"]} for document in documents if document["found"]]
 
 
+def replace_hybrid_search(request: Request) -> Request:
+    """The conda-forge build of OpenSearch lacks `hybrid`. An `_msearch` of its queries omits only the fusion."""
+    if not isinstance(request.body, dict) or "hybrid" not in request.body.get("query", {}):
+        return request
+    queries = request.body["query"]["hybrid"]["queries"]
+    # Only one list of hits is fetched.
+    searches = [
+        {"query": query} | ({"stored_fields": "_none_"} if index else {}) for index, query in enumerate(queries)
+    ]
+    return Request("POST", f"/{INDEX_NAME}/_msearch", [line for search in searches for line in ({}, search)])
+
+
 def generate_round(rows: list[Json], round_name: str, options: argparse.Namespace) -> dict[str, list[Request]]:
     """Returns the requests of each selected kind, which depend only on the seed, the kind and `round_name`."""
     generator = random.Random()
@@ -60,6 +77,8 @@ def generate_round(rows: list[Json], round_name: str, options: argparse.Namespac
             if re.search(options.features, kind):
                 generator.seed(f"{options.seed} {round_name} {kind}")
                 requests[kind] = [create_request() for _ in range(options.requests)]
+                if options.system == "opensearch":
+                    requests[kind] = list(map(replace_hybrid_search, requests[kind]))
     return requests
 
 
@@ -85,6 +104,8 @@ def summarize_answer(body: bytes) -> Json:
     if "hits" in response:
         answer["total"] = response["hits"].get("total", {}).get("value")
         answer["ranks"] = [hit.get("sort") or {"_score": hit["_score"]} for hit in response["hits"]["hits"]]
+    for entry in answer.get("suggest", {}).get("names", []):
+        entry["options"] = [{"_score": option["_score"]} for option in entry["options"]]
     return normalize_value(answer, is_search=True, compares_scores=True)
 
 
@@ -108,11 +129,12 @@ def fetch_answers(system: str, node: Node, requests: dict[str, list[Request]]) -
     def set_concurrent_search(mode: str | None) -> None:
         if system == "opensearch":
             settings = {"index.search.concurrent_segment_search.mode": mode}
-            send_requests(node, [Request("PUT", f"/{INDEX_NAME}/_settings", settings)])
+            send_requests(node, [Request("PUT", "/_all/_settings", settings)])
 
     # In the default mode, OpenSearch's `terms` buckets are approximate even on one shard.
     set_concurrent_search("none")
     answers = {kind: list(map(summarize_answer, send_requests(node, batch)[1])) for kind, batch in requests.items()}
+    answers.pop("`hybrid`", None)
     set_concurrent_search(None)
     return answers
 
@@ -124,15 +146,8 @@ def warm_up_node(node: Node, phase: str, rows: list[Json], round_count: int, opt
             list(pool.map(send_requests, itertools.repeat(node), requests))
 
 
-def load_shops(node: Node, options: argparse.Namespace) -> None:
-    with closing(Connection(node.url)) as connection:
-        if connection.send_request(Request("HEAD", f"/{SHOPS_INDEX_NAME}")).status != 200:
-            for request in list_shop_load_requests(options.rows, options.shards, random.Random(options.seed)):
-                if (response := connection.send_request(request)).status != 200 or response.body.get("errors"):
-                    raise RuntimeError(f"{request.path} returned {response!r:.500}")
-
-
 def measure_system(system: str, options: argparse.Namespace) -> Results:
+    options.system = system
     running_node = Node(options.node[0], int(options.node[1])) if options.node else None
     with nullcontext(running_node) if running_node else run_system(system, options) as node:
         arguments = (
@@ -146,8 +161,11 @@ def measure_system(system: str, options: argparse.Namespace) -> Results:
         if not is_loaded:
             subprocess.run([*bench_command, "--load-only"], check=True, stdout=sys.stderr)
         rows = fetch_sample_rows(node, options)
-        if any(SHOPS_INDEX_NAME in requests[0].path for requests in generate_round(rows, "", options).values()):
-            load_shops(node, options)
+        paths = [requests[0].path for requests in generate_round(rows, "", options).values()]
+        for index in (SHOPS, PRODUCTS, PLACES):
+            if any(index.name in path for path in paths):
+                load_index(node, index, options.rows, options)
+        send_requests(node, [Request("PUT", f"/{INDEX_NAME}/_alias/{ALIAS_NAME}", {"filter": IN_STOCK})])
         # Otherwise OpenSearch answers a repeated aggregation from its cache until the next refresh.
         send_requests(node, [Request("PUT", f"/{INDEX_NAME}/_settings", {"index.requests.cache.enable": False})])
         results: Results = {}
@@ -178,7 +196,16 @@ def compute_mean_cpu_seconds(measurement: Measurement, round_count: int) -> floa
     return max(1e-6, statistics.mean(measurement["mean_cpu_seconds"][:round_count]))
 
 
-def print_group(title: str, pairs: dict[str, list[Measurement]]) -> None:
+def find_first_mismatch(actual: Json, expected: Json, kind: str) -> str | None:
+    sorted_hits = (
+        [{"sort": rank} for rank in answer.get("ranks", []) if isinstance(rank, list)] for answer in (actual, expected)
+    )
+    if "distance" in kind or "nearest" in kind:
+        copy_close_distances(*({"hits": {"hits": hits}} for hits in sorted_hits))
+    return next(find_mismatches(actual, expected, kind), None)
+
+
+def print_group(title: str, pairs: dict[str, list[Measurement]], min_ratio: float) -> None:
     print(f"\n| {title} | CPU µs | OpenSearch | Ratio | Median latency µs | OpenSearch | Different answers |")
     print("|---" * 7 + "|")
     ratios = []
@@ -188,11 +215,13 @@ def print_group(title: str, pairs: dict[str, list[Measurement]]) -> None:
         cpu = [1e6 * compute_mean_cpu_seconds(side, round_count) for side in pair]
         latency = [1e6 * statistics.median(side["latency_seconds"][:request_count]) for side in pair]
         answers = zip(pair[0]["answers"], pair[1]["answers"], strict=False)
-        first_mismatches = (next(find_mismatches(actual, expected, kind), None) for actual, expected in answers)
+        first_mismatches = (find_first_mismatch(actual, expected, kind) for actual, expected in answers)
         mismatches = [(index, mismatch) for index, mismatch in enumerate(first_mismatches) if mismatch]
         for index, mismatch in mismatches[:2]:
             print(f"request {index} of {mismatch}", file=sys.stderr)
         ratios.append(cpu[0] / cpu[1])
+        if ratios[-1] < min_ratio and latency[0] <= latency[1]:
+            continue
         print(
             f"| {kind} | {cpu[0]:,.0f} | {cpu[1]:,.0f} | {ratios[-1]:.2f} "
             f"| {latency[0]:,.0f} | {latency[1]:,.0f} | {len(mismatches) if pair[0]['answers'] else ''} |"
@@ -216,7 +245,9 @@ def print_comparison(results: dict[str, Results], options: argparse.Namespace) -
         for title, list_kinds in GROUPS.items():
             kinds = [kind for kind in list_kinds([], random.Random()) if all(kind in side for side in sides)]
             if kinds:
-                print_group(f"{title}, {phase}", {kind: [side[kind] for side in sides] for kind in kinds})
+                print_group(
+                    f"{title}, {phase}", {kind: [side[kind] for side in sides] for kind in kinds}, options.min_ratio
+                )
 
 
 def main() -> None:
@@ -227,6 +258,14 @@ def main() -> None:
     parser.add_argument("--write-rate", type=int, default=1000, help="writes per second of the phase `writes`")
     parser.add_argument("--warmup-rounds", type=int, default=20, help="for OpenSearch's JIT compiler")
     parser.add_argument("--settle-seconds", type=float, default=120, help="duration of the writes before the searches")
+    parser.add_argument(
+        "--summary",
+        dest="min_ratio",
+        action="store_const",
+        const=0.5,
+        default=0.0,
+        help="prints only the kinds above half of OpenSearch's CPU time, or above its latency",
+    )
     parser.add_argument("--node", nargs=2, metavar=("URL", "PID"), help="a running node, instead of a new one")
     parser.add_argument("--results-directory", type=Path, help="stores results, and provides those of a system not run")
     options = parser.parse_args()

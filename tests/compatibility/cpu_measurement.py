@@ -14,6 +14,7 @@ from servers import REPOSITORY_ROOT, Node, run_freshdex, run_opensearch
 SYSTEMS = ["freshdex", "opensearch"]
 # OpenSearch's write, refresh, flush and merge pools, and the JIT compiler. Their bursts exceed the cost of the queries.
 BACKGROUND_THREAD_PATTERN = re.compile(r"opensearch\[n\]\[[wrf\[]|C[12] Compiler")
+COMPILER_THREAD_PATTERN = re.compile(r"C[12] Compiler")
 
 
 class CpuMeter:

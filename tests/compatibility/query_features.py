@@ -6,6 +6,7 @@ from collections.abc import Callable
 from servers import Json, Request
 
 INDEX_NAME = "listings"
+ALIAS_NAME = "available"
 IN_STOCK = {"range": {"stock": {"gte": 1}}}
 PRICE_RANGES = [{"to": 1000}, {"from": 1000, "to": 10000}, {"from": 10000}]
 BRAND_SCRIPT = "(doc['brand'].value == params.brand ? 2 : 1) * saturation(doc['price'].value, params.factor)"
@@ -86,6 +87,9 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
             "prices": {"filter": brand_filter, "aggs": {"values": price_ranges}},
         }
         return create_search(query, post_filter=create_filter(brand_filter, price_filter), aggs=aggregations)
+
+    def search_alias(query: Json, **options: Json) -> Request:
+        return Request("POST", f"/{ALIAS_NAME}/_search", {"query": query, **options})
 
     def draw_script(source: str, **params: Json) -> Json:
         return {"script": {"source": source, "params": params | {"factor": 1 + generator.random()}}}
@@ -187,6 +191,9 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
         "`rescore`": lambda: create_search(
             draw_match(), rescore={"window_size": 50, "query": {"rescore_query": draw_term("brand")}}
         ),
+        "`hybrid`": lambda: create_search({"hybrid": {"queries": [draw_match(), draw_multi_match()]}}),
+        "alias filter, `match`": lambda: search_alias(draw_multi_match()),
+        "alias filter, category by price": lambda: search_alias(draw_term("category"), sort=by_price),
         "`term` suggester": lambda: create_suggestion(draw_words(2) + "x", "term"),
         "`phrase` suggester": lambda: create_suggestion(draw_phrase() + "x", "phrase"),
         "`_script` sort, arithmetic": lambda: draw_script_sort("doc['price'].value * params.factor"),
