@@ -86,6 +86,7 @@ STRING_SCRIPTS = [
     "doc['brand'].value.toUpperCase().substring(1) + doc['stock'].value",
     "doc['tags'].empty ? 'none' : doc['tags'][doc['tags'].size() - 1]",
     "doc['address'].value",
+    "'' + doc['tags'] + [doc['stock'].value, 1.5, null, ['k': doc['sizes']]] + doc['sizes'].toString()",
 ]
 FILTER_SCRIPTS = [
     "doc['price'].value * params.factor > doc['stock'].value",

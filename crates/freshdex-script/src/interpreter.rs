@@ -414,9 +414,9 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<Value<'a>> {
         use BinaryOperator::{Add, Equal, NotEqual};
         match (operator, left, right) {
-            (Add, Value::String(_), _) | (Add, _, Value::String(_)) => self
-                .heap
-                .create_string(&[&left.format_scalar()?, &right.format_scalar()?]),
+            (Add, Value::String(_), _) | (Add, _, Value::String(_)) => {
+                self.concatenate_values(&[left, right])
+            }
             (Equal | NotEqual, _, _) if !is_number(left) || !is_number(right) => {
                 let is_equal = self.are_equal(left, right)?;
                 Ok(Value::Boolean(is_equal == (operator == Equal)))

@@ -320,7 +320,7 @@ impl<'a> Run<'_, 'a> {
             _ if method.is_static() => call_math_function(method, arguments),
             (Value::Null, _) => Err(create_method_error(receiver, method)),
             (_, Method::Equals) => self.are_equal(receiver, arguments[0]).map(Value::Boolean),
-            (_, Method::ToString) => self.heap.create_string(&[&receiver.format_scalar()?]),
+            (_, Method::ToString) => self.concatenate_values(&[receiver]),
             (Value::List(list), Method::Remove | Method::Clear)
                 if matches!(self.heap.lists[list].origin, Origin::View { .. }) =>
             {

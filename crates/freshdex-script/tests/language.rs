@@ -228,6 +228,33 @@ fn static_types_decide_promotion_and_concatenation() {
 }
 
 #[test]
+fn collection_converts_to_a_string_as_in_java() {
+    for (expression, expected) in [
+        ("'' + $.l + $.m", "[1, [2]]{k={x=1.5}}"),
+        (
+            "[null, 'a', 1f, [:], []].toString()",
+            "[null, a, 1.0, {}, []]",
+        ),
+        ("String.valueOf($.m.entrySet())", "[k={x=1.5}]"),
+        ("'' + $", "{n=7, s=text, l=[1, [2]], m={k={x=1.5}}}"),
+    ] {
+        let text = format!("$.r = {expression}").replace('$', "ctx._source");
+        assert_eq!(run_script(&text).unwrap()["r"], expected, "{text}");
+    }
+    for (text, expected_reason) in [
+        ("def l = []; l.add(l); '' + l", "contains itself"),
+        ("def m = [:]; m.m = m; '' + m", "contains itself"),
+        (
+            "def l = []; for (int i = 0; i < 19; i++) { l = [l, l, l] } '' + l",
+            "bytes read",
+        ),
+    ] {
+        let reason = run_script(text).unwrap_err().reason;
+        assert!(reason.contains(expected_reason), "{text}: {reason}");
+    }
+}
+
+#[test]
 fn getter_shortcut_is_not_read_as_a_key() {
     assert_eq!(
         run_script("ctx._source.r = ctx._source.m.empty").unwrap()["r"],

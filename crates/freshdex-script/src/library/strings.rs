@@ -1,5 +1,10 @@
 //! The methods of strings. Offsets are in UTF-16 code units, as in Java.
 
+use std::borrow::Cow;
+
+use freshdex_core::operation::SemanticsVersion;
+use smallvec::SmallVec;
+
 use super::collections::resolve_range;
 use super::create_receiver_error;
 use crate::builtin::Builtin;
@@ -7,7 +12,57 @@ use crate::heap::{ELEMENT_WORK_BYTES, Origin};
 use crate::interpreter::Run;
 use crate::value::{ScriptResult, Value};
 
+type TextParts<'a> = SmallVec<[Cow<'a, str>; 2]>;
+
 impl<'a> Run<'_, 'a> {
+    /// Returns Java's `String.valueOf` of each of `values`, concatenated.
+    pub(crate) fn concatenate_values(&mut self, values: &[Value<'a>]) -> ScriptResult<Value<'a>> {
+        let mut parts = TextParts::new();
+        for &value in values {
+            self.append_text(&mut parts, value, 0)?;
+        }
+        (self.heap).create_string(&SmallVec::<[&str; 2]>::from_iter(
+            parts.iter().map(Cow::as_ref),
+        ))
+    }
+
+    fn append_text(
+        &mut self,
+        parts: &mut TextParts<'a>,
+        value: Value<'a>,
+        depth: u32,
+    ) -> ScriptResult<()> {
+        let formats_collections = self.heap.semantics >= SemanticsVersion::V4;
+        let (elements, [start, separator, end]) = match value {
+            Value::List(_) if formats_collections => (self.read_elements(value)?, ["[", ", ", "]"]),
+            Value::Map(_) | Value::Source if formats_collections => {
+                let entries = self.invoke_collection_method(Builtin::EntrySet, &[value])?;
+                (self.read_elements(entries)?, ["{", ", ", "}"])
+            }
+            Value::Entry(_) if formats_collections => {
+                let key = self.invoke_collection_method(Builtin::GetKey, &[value])?;
+                (
+                    vec![
+                        key,
+                        self.invoke_collection_method(Builtin::GetValue, &[value])?,
+                    ],
+                    ["", "=", ""],
+                )
+            }
+            _ => return value.format_scalar().map(|text| parts.push(text)),
+        };
+        self.heap.count_element(depth)?;
+        self.heap.count_collection(4 * elements.len())?;
+        parts.push(start.into());
+        let element_depth = depth + u32::from(!matches!(value, Value::Entry(_)));
+        for (index, element) in elements.into_iter().enumerate() {
+            parts.extend((index > 0).then_some(separator.into()));
+            self.append_text(parts, element, element_depth)?;
+        }
+        parts.push(end.into());
+        Ok(())
+    }
+
     pub(super) fn invoke_string_method(
         &mut self,
         builtin: Builtin,
@@ -15,7 +70,7 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<Value<'a>> {
         use Builtin::*;
         let text = match (builtin, operands) {
-            (Format, &[value]) => return self.heap.create_string(&[&value.format_scalar()?]),
+            (Format, &[value]) => return self.concatenate_values(&[value]),
             (Join, &[list, separator]) | (JoinStrings, &[separator, list]) => {
                 return self.join_elements(list, separator);
             }
