@@ -72,9 +72,12 @@ def list_unmapped_searches() -> Iterator[Request]:
     aggregations: Json = {kind: {kind: {"field": "absent"}} for kind in ["terms", "min", "sum", "avg", "stats"]}
     aggregations["range"] = {"range": {"field": "absent", "ranges": [{"to": 1}, {"from": 1}]}}
     aggregations["histogram"] = {"histogram": {"field": "absent", "interval": 1}}
+    aggregations["tiles"] = {"geotile_grid": {"field": "absent"}}
+    aggregations["rings"] = {"geo_distance": {"field": "absent", "origin": [0, 0], "ranges": [{"to": 5}]}}
+    aggregations["pages"] = {"composite": {"sources": [{"tile": aggregations["tiles"]}]}}
     yield Request("POST", "/first-value/_search", {"size": 0, "aggs": aggregations})
     yield Request("POST", "/first-value/_search", {"sort": "absent"})
-    for type_name in ["keyword", "long", "double", "date"]:
+    for type_name in ["keyword", "long", "double", "date", "ip", "half_float", "short", "byte", "geo_point"]:
         sort = [{"absent": {"unmapped_type": type_name}}, "_id"]
         yield Request("POST", "/first-value/_search", {"sort": sort, "_source": False})
 

@@ -133,7 +133,8 @@ fn parse_sort_key(
     let mut options = Options::new("sort", body.filter(is_object).unwrap_or(&no_options))?;
     let unmapped_type = options
         .take_optional("unmapped_type")
-        .and_then(JsonValue::get_scalar_text);
+        .and_then(JsonValue::get_scalar_text)
+        .filter(|&type_name| type_name != "geo_point");
     let target = match name {
         "_score" => SortTarget::Score,
         "_id" | "_doc" => SortTarget::Key,
@@ -142,6 +143,9 @@ fn parse_sort_key(
             && schema.find_field(name).is_none()
             && !METADATA_FIELDS.contains(&name) =>
         {
+            if unmapped_type == Some("ip") {
+                parser.version_4_feature = Some("[unmapped_type: ip]");
+            }
             SortTarget::Field(field_id)
         }
         _ => SortTarget::Field(find_column(schema, name, "")?.0),

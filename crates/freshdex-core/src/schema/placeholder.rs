@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use crate::schema::{Dynamic, Field, FieldKind, METADATA_FIELDS};
 use crate::{FieldId, Schema};
 
-const TYPES: [(&str, FieldKind); 7] = [
+const TYPES: [(&str, FieldKind); 9] = [
     ("keyword", FieldKind::Keyword { ignore_above: None }),
     ("long", FieldKind::Long),
     ("integer", FieldKind::Integer),
@@ -13,6 +13,9 @@ const TYPES: [(&str, FieldKind); 7] = [
     ("float", FieldKind::Float),
     ("date", FieldKind::Date),
     ("boolean", FieldKind::Boolean),
+    // These need cluster version 4.
+    ("ip", FieldKind::Ip),
+    ("geo_point", FieldKind::GeoPoint),
 ];
 
 /// The id of a placeholder is this plus its position in [`get_placeholder_schema`].
@@ -39,6 +42,11 @@ pub fn get_placeholder_schema() -> &'static Schema {
 }
 
 pub fn find_placeholder_id(type_name: &str) -> Option<FieldId> {
+    let type_name = match type_name {
+        "short" | "byte" => "integer",
+        "half_float" => "float",
+        _ => type_name,
+    };
     let position = TYPES.iter().position(|(name, _)| *name == type_name)?;
     Some(FIRST_PLACEHOLDER_ID + position as FieldId)
 }

@@ -6,6 +6,7 @@ use freshdex_core::aggregation::{
     AggregationKind, AggregationRange, AggregationResult, Computation, Terms, TermsOrder,
 };
 use freshdex_core::geo::{DistanceOrigin, GeoPoint, Tile};
+use freshdex_core::schema::placeholder::FIRST_PLACEHOLDER_ID;
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result};
 
@@ -16,6 +17,7 @@ use super::{AggregationParser, ParsedKind};
 use crate::limits::MAX_BUCKET_COUNT;
 use crate::response::JsonBuffer;
 use crate::search::geo_query::{find_point_column, take_distance_type, take_unit};
+use crate::search::query::find_field_or_placeholder;
 
 const DEFAULT_ZOOM: u32 = 7;
 const DEFAULT_TILE_COUNT: u32 = 10_000;
@@ -25,7 +27,12 @@ fn take_point_field(parser: &mut AggregationParser<'_, '_, '_>) -> Result<FieldI
         .options
         .take_required("field")?
         .expect_text("field")?;
-    find_point_column(parser.tree.queries.schema, name)
+    let schema = parser.tree.queries.schema;
+    let (field_id, _) = find_field_or_placeholder(schema, name, "geo_point")?;
+    match field_id >= FIRST_PLACEHOLDER_ID {
+        true => Ok(field_id),
+        false => find_point_column(schema, name),
+    }
 }
 
 /// Returns the lowest separation whose distance is at least `distance`, so that the shards need no inverse sine.
