@@ -35,12 +35,6 @@ class ComputedGenerator(NestedGenerator):
     def draw_choice(self, *choices: Json) -> Json:
         return self.random.choice(choices)
 
-    def draw_nested(self, path: str) -> Json:
-        # Difference "`top_hits`".
-        query = super().draw_nested(path)
-        query["nested"].pop("inner_hits", None)
-        return query
-
     def draw_point(self) -> Json:
         latitude, longitude = self.draw_choice((48, 2), (-17, 178), (86, 0))
         return {"lat": latitude + self.random.uniform(-2, 2), "lon": longitude + self.random.uniform(-2, 2)}

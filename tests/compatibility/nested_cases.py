@@ -75,6 +75,30 @@ def list_scope_requests() -> Iterator[Request]:
     yield Request("POST", path, {"query": nested, "size": ROW_COUNT})
 
 
+def create_named_search() -> Request:
+    """Covers `matched_queries` in each kind of hit."""
+    colors = [{"term": {"variants.color": {"value": color, "_name": color}}} for color in COLORS[:3]]
+    nested = {"path": "variants", "query": {"bool": {"should": colors}}, "inner_hits": {"size": 9}, "_name": "variant"}
+    should = [{"match": {"title": {"query": word, "_name": word}}} for word in WORDS[:3]]
+    hits = {"top_hits": {"sort": ["key"], "_source": False}}
+    body = {
+        "query": {"bool": {"must": {"nested": nested}, "should": should}},
+        "post_filter": {"exists": {"field": "reviews.stars", "_name": "reviewed"}},
+        "sort": ["key"],
+        "collapse": {"field": "brand", "inner_hits": {"name": "group", "sort": ["key"]}},
+        "aggs": {"colors": {"terms": {"field": "colors"}, "aggs": {"hits": hits}}},
+    }
+    return Request("POST", f"/{INDEX_NAME}/_search", body)
+
+
+def create_factor_search() -> Request:
+    """The children without the value of the factor do not fail the search, because the filter rejects them."""
+    factor = {"function_score": {"field_value_factor": {"field": "variants.price"}}}
+    query = {"bool": {"must": factor, "filter": {"exists": {"field": "variants.price"}}}}
+    nested = {"path": "variants", "query": query, "inner_hits": {"size": 9}}
+    return Request("POST", f"/{INDEX_NAME}/_search", {"query": {"nested": nested}, "size": ROW_COUNT})
+
+
 class NestedGenerator:
     def __init__(self, generator: random.Random) -> None:
         self.random = generator
@@ -300,6 +324,7 @@ class NestedGenerator:
         yield from self.list_load_requests(1)
         yield from (self.draw_search() for _ in range(search_count))
         yield from list_scope_requests()
+        yield from (create_named_search(), create_factor_search())
         for options in (
             {"path": "brand"},
             {"path": "variants.size"},

@@ -51,7 +51,9 @@ pub use neighbors::{
     bind_neighbors, compute_affinity_hash, list_clause_requests, list_neighbor_requests,
     list_neighbors,
 };
-pub use phases::{IndexReader, has_more_like_this, resolve_more_like_this, run_phases};
+pub use phases::{
+    IndexReader, describe_hits, has_more_like_this, resolve_more_like_this, run_phases,
+};
 pub use results::{
     MergedResult, RankedRow, ShardResult, list_incomplete_shards, merge_deferred_aggregations,
     merge_hits, merge_results,

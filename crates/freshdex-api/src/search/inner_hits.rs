@@ -96,6 +96,7 @@ impl QueryParser<'_> {
             sort,
             source_filter,
             shows_version,
+            named_queries: self.named_queries.clone().into_iter().collect(),
             children,
         });
         check_limit("[inner_hits]", self.inner_hits.len(), MAX_INNER_HITS_COUNT)
@@ -149,6 +150,7 @@ pub(super) fn write_inner_hits(
         for InnerHit {
             hit,
             offsets,
+            matched_queries,
             children,
         } in &list.hits
         {
@@ -173,6 +175,9 @@ pub(super) fn write_inner_hits(
                 }
                 output.push_raw("]");
             }
+            write_matched_queries(output, matched_queries, |index| {
+                &request.named_queries[index].0
+            });
             write_inner_hits(
                 output,
                 definition,
@@ -186,6 +191,21 @@ pub(super) fn write_inner_hits(
     }
     output.push_raw("}");
     Ok(())
+}
+
+/// Appends the member `matched_queries` to an open hit, unless `indexes` is empty.
+pub(super) fn write_matched_queries<'a>(
+    output: &mut JsonBuffer,
+    indexes: &[u16],
+    get_name: impl Fn(usize) -> &'a str,
+) {
+    if !indexes.is_empty() {
+        output.push_raw(r#","matched_queries":["#);
+        for &index in indexes {
+            output.push_separator().push_string(get_name(index.into()));
+        }
+        output.push_raw("]");
+    }
 }
 
 /// Appends the member `_nested`, which has one level for each nested object down to `object_id`.

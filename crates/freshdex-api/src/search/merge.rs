@@ -398,6 +398,7 @@ impl MergedResults {
             let result = &self.results[position];
             (result.format).write_whole_hit(
                 output,
+                &result.format,
                 &result.definition,
                 &result.response,
                 hit_index,
@@ -407,7 +408,7 @@ impl MergedResults {
         if let Some((position, results)) = &self.aggregations
             && let Some(formats) = &self.results[*position].format.aggregations
         {
-            formats.write_aggregations(output, results, format.has_typed_keys)?;
+            formats.write_aggregations(output, results, format)?;
         }
         Ok(())
     }

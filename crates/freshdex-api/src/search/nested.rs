@@ -110,6 +110,7 @@ impl QueryParser<'_> {
         }
         let object_id = self.parse_nested_path(path)?;
         let first_child = self.inner_hits.len();
+        let outer_names = std::mem::take(&mut self.named_queries);
         let query = Box::new(self.parse_secondary_filter(query, "nested")?);
         match inner_hits {
             Some(body) => {
@@ -117,6 +118,8 @@ impl QueryParser<'_> {
             }
             None => self.inner_hits.truncate(first_child),
         }
+        let inner_names = std::mem::replace(&mut self.named_queries, outer_names);
+        self.named_queries.extend(inner_names);
         options.finish_query(Query::Nested(NestedQuery {
             object_id,
             query,

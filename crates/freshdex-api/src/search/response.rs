@@ -70,11 +70,11 @@ impl ResponseFormat {
             elapsed,
         );
         for hit_index in 0..response.hits.len() {
-            self.write_whole_hit(output, definition, response, hit_index)?;
+            self.write_whole_hit(output, self, definition, response, hit_index)?;
         }
         output.push_raw("]}");
         if let Some(formats) = &self.aggregations {
-            formats.write_aggregations(output, &response.aggregations, self.has_typed_keys)?;
+            formats.write_aggregations(output, &response.aggregations, self)?;
         }
         if let Some(results) = response
             .phase_results
@@ -145,9 +145,11 @@ impl ResponseFormat {
             .push_raw(r#","hits":["#);
     }
 
+    /// `search_format` has the named queries and the inner hits. It is `self`, except for the hits of an aggregation.
     pub(super) fn write_whole_hit(
         &self,
         output: &mut JsonBuffer,
+        search_format: &Self,
         definition: &IndexDefinition,
         response: &SearchResponse,
         hit_index: usize,
@@ -158,29 +160,20 @@ impl ResponseFormat {
             definition,
             &response.hits[hit_index],
         )?;
-        let inner_hits = response
-            .phase_results
-            .as_ref()
-            .and_then(|results| results.inner_hits.get(hit_index));
-        if let Some(lists) = inner_hits {
+        let results = response.phase_results.as_deref();
+        if let Some(lists) = results.and_then(|results| results.inner_hits.get(hit_index)) {
             super::inner_hits::write_inner_hits(
                 output,
                 definition,
-                &self.inner_hits,
+                &search_format.inner_hits,
                 lists,
-                self.is_total_integer,
+                search_format.is_total_integer,
             )?;
         }
-        let matched_queries = (response.phase_results.as_ref())
-            .and_then(|results| results.matched_queries.get(hit_index));
-        if let Some(indexes) = matched_queries.filter(|indexes| !indexes.is_empty()) {
-            output.push_raw(r#","matched_queries":["#);
-            for &index in indexes {
-                output
-                    .push_separator()
-                    .push_string(&self.query_names[usize::from(index)]);
-            }
-            output.push_raw("]");
+        if let Some(indexes) = results.and_then(|results| results.matched_queries.get(hit_index)) {
+            super::inner_hits::write_matched_queries(output, indexes, |index| {
+                &search_format.query_names[index]
+            });
         }
         output.push_raw("}");
         Ok(())

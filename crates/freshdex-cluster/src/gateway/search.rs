@@ -138,7 +138,8 @@ impl Gateway {
             .search_without_top_hits(plan, request, start_time)
             .await?;
         if request.has_top_hits() {
-            Box::pin(self.fetch_top_hits(plan, request, &mut response)).await?;
+            let is_slow = self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
+            Box::pin(self.fetch_top_hits(plan, request, &mut response, is_slow)).await?;
         }
         Ok(response)
     }

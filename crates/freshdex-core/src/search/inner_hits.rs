@@ -19,6 +19,8 @@ pub struct InnerHits {
     pub sort: Vec<SortKey>,
     pub source_filter: SourceFilter,
     pub shows_version: bool,
+    /// The clauses with a `_name` that a hit can match.
+    pub named_queries: Vec<(String, Query)>,
     /// Those of the objects within `object_id`, or within the rows of a group.
     pub children: Vec<InnerHits>,
 }
@@ -37,6 +39,8 @@ pub struct InnerHit {
     pub hit: Hit,
     /// For each nested object from the outermost to the child's own: the index among its parent's children.
     pub offsets: Vec<u32>,
+    /// Indexes of [`InnerHits::named_queries`].
+    pub matched_queries: Vec<u16>,
     /// One list for each of [`InnerHits::children`].
     pub children: Vec<InnerHitList>,
 }

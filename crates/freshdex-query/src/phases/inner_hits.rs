@@ -7,6 +7,7 @@ use freshdex_core::{Error, FieldId, Result, RowId, ShardId};
 use futures::future::try_join_all;
 
 use super::IndexReader;
+use super::ranking::match_named_queries;
 use crate::{RankedRow, TermLookup};
 
 /// The number of groups that are searched at once.
@@ -113,6 +114,10 @@ async fn expand_groups(
     let mut nested_lists = list_nested_hits(reader, &inner.children, &rows)
         .await?
         .into_iter();
+    let named_queries = Vec::from_iter(inner.named_queries.iter().map(|(_, query)| query.clone()));
+    let mut matches = match_named_queries(reader, request, &named_queries, &rows)
+        .await?
+        .into_iter();
     let lookup = TermLookup::Documents {
         rows: list_rows(&rows),
         source_filter: inner.source_filter.clone(),
@@ -140,6 +145,7 @@ async fn expand_groups(
             Ok(InnerHit {
                 hit,
                 offsets: Vec::new(),
+                matched_queries: matches.next().unwrap_or_default(),
                 children: nested_lists.next().unwrap_or_default(),
             })
         };

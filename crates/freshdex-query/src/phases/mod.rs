@@ -10,13 +10,15 @@ mod ranking;
 mod term_suggester;
 
 use freshdex_core::Result;
+use freshdex_core::inner_hits::InnerHits;
 use freshdex_core::phases::SearchPhases;
+use freshdex_core::query::Query;
 use freshdex_core::search::{PhaseResults, SearchRequest};
 use freshdex_core::suggest::{Suggester, Suggestion};
 use futures::future::try_join;
 
 pub use self::more_like_this::{has_more_like_this, resolve_more_like_this};
-use crate::{LookupResult, MergedResult, TermLookup};
+use crate::{LookupResult, MergedResult, RankedRow, TermLookup};
 
 /// All shards of an index at one timestamp.
 pub trait IndexReader: Sync {
@@ -41,12 +43,15 @@ pub async fn run_phases(
 ) -> Result<(MergedResult, PhaseResults)> {
     let ranking = async {
         let result = ranking::rank_page(reader, request, phases).await?;
-        let matches =
-            ranking::match_named_queries(reader, request, &phases.named_queries, &result.hits)
-                .await?;
-        let inner_hits =
-            inner_hits::list_inner_hits(reader, request, &phases.inner_hits, &result.hits).await?;
-        Ok((result, matches, inner_hits))
+        let details = describe_hits(
+            reader,
+            request,
+            &phases.named_queries,
+            &phases.inner_hits,
+            &result.hits,
+        )
+        .await?;
+        Ok((result, details))
     };
     let suggestions = async {
         let mut suggestions = Vec::new();
@@ -55,17 +60,29 @@ pub async fn run_phases(
         }
         Result::<_>::Ok(suggestions)
     };
-    let ((result, matched_queries, inner_hits), suggestions) =
-        try_join(ranking, suggestions).await?;
+    let ((result, details), suggestions) = try_join(ranking, suggestions).await?;
     Ok((
         result,
         PhaseResults {
-            matched_queries,
             suggestions,
-            suggested_documents: Vec::new(),
-            inner_hits,
+            ..details
         },
     ))
+}
+
+/// Returns the `matched_queries` and the `inner_hits` of `hits`.
+pub async fn describe_hits(
+    reader: &impl IndexReader,
+    request: &SearchRequest,
+    named_queries: &[Query],
+    inner_hits: &[InnerHits],
+    hits: &[RankedRow],
+) -> Result<PhaseResults> {
+    Ok(PhaseResults {
+        matched_queries: ranking::match_named_queries(reader, request, named_queries, hits).await?,
+        inner_hits: inner_hits::list_inner_hits(reader, request, inner_hits, hits).await?,
+        ..PhaseResults::default()
+    })
 }
 
 async fn run_suggester(

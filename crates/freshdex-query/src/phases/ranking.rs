@@ -7,6 +7,7 @@ use freshdex_core::query::{BoolQuery, Neighbor, Query};
 use freshdex_core::search::SearchRequest;
 use freshdex_core::{Result, RowId, ShardId};
 use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
 
 use super::IndexReader;
 use super::fusion::fuse_rankings;
@@ -142,11 +143,14 @@ async fn score_rows(
     if rows.is_empty() {
         return Ok(HashMap::default());
     }
-    let neighbors = Vec::from_iter(rows.iter().map(|row| Neighbor {
-        shard_id: row.shard_id,
-        row_id: row.row_id,
+    // Several buckets of an aggregation can have one row.
+    let rows = rows.iter().map(|row| (row.shard_id, row.row_id)).unique();
+    let neighbors = Vec::from_iter(rows.map(|(shard_id, row_id)| Neighbor {
+        shard_id,
+        row_id,
         score: 0.0,
     }));
+    let row_count = neighbors.len() as u32;
     let query = Query::Bool(BoolQuery {
         must: vec![query],
         filter: vec![Query::Neighbors(neighbors)],
@@ -154,7 +158,7 @@ async fn score_rows(
     });
     let request = SearchRequest {
         statistics: request.statistics.clone(),
-        ..SearchRequest::new(query, rows.len() as u32)
+        ..SearchRequest::new(query, row_count)
     };
     let hits = reader.rank_rows(request).await?.hits.into_iter();
     Ok(hits

@@ -8,6 +8,7 @@ use freshdex_core::value::Scalar;
 
 use super::pipeline::{Pipeline, run_pipelines};
 use crate::response::JsonBuffer;
+use crate::search::ResponseFormat;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Shape {
@@ -104,12 +105,11 @@ impl AggregationFormats {
     }
 
     /// Runs the pipelines on the merged `results`, and appends the member `aggregations` to an open object.
-    /// `has_typed_keys` prefixes each name with its type.
     pub fn write_aggregations(
         &self,
         output: &mut JsonBuffer,
         results: &[AggregationResult],
-        has_typed_keys: bool,
+        search_format: &ResponseFormat,
     ) -> Result<()> {
         let mut results = Cow::Borrowed(results);
         if self.has_pipelines() {
@@ -117,7 +117,7 @@ impl AggregationFormats {
         }
         let context = ResultContext {
             children: self,
-            has_typed_keys,
+            search_format,
         };
         context.write_members(output.push_raw(r#","aggregations":{"#), &results)?;
         output.push_raw("}");
@@ -128,7 +128,7 @@ impl AggregationFormats {
 #[derive(Clone, Copy)]
 pub(super) struct ResultContext<'a> {
     children: &'a AggregationFormats,
-    has_typed_keys: bool,
+    pub search_format: &'a ResponseFormat,
 }
 
 impl ResultContext<'_> {
@@ -144,7 +144,7 @@ impl ResultContext<'_> {
                 continue;
             }
             output.push_separator();
-            if self.has_typed_keys {
+            if self.search_format.has_typed_keys {
                 output.push_string(&format!(
                     "{}#{}",
                     member.format.get_type_name(),

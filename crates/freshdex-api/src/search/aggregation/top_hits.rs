@@ -109,7 +109,7 @@ impl ResultFormat for TopHitsFormat {
     fn write_result(
         &self,
         output: &mut JsonBuffer,
-        _: ResultContext<'_>,
+        context: ResultContext<'_>,
         result: &AggregationResult,
     ) -> Result<()> {
         let (AggregationResult::Hits(hits), Some(definition)) = (result, &self.definition) else {
@@ -123,8 +123,13 @@ impl ResultFormat for TopHitsFormat {
             .push_f32(response.max_score)
             .push_raw(r#","hits":["#);
         for hit_index in 0..response.hits.len() {
-            self.hits
-                .write_whole_hit(output, definition, response, hit_index)?;
+            self.hits.write_whole_hit(
+                output,
+                context.search_format,
+                definition,
+                response,
+                hit_index,
+            )?;
         }
         output.push_raw("]}");
         Ok(())
