@@ -15,8 +15,8 @@ use crate::filter::access::AccessPlan;
 use crate::filter::text::ScoreUsage;
 use crate::order::uses_score;
 use crate::rank::{
-    Ranker, rank_by_distance, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index,
-    rank_matches, rank_rows,
+    Ranker, rank_by_child_text, rank_by_distance, rank_by_exact_vector, rank_by_ordered_index,
+    rank_by_text_index, rank_matches, rank_rows,
 };
 use crate::{Budget, PlanHint, ShardResult};
 
@@ -105,6 +105,7 @@ fn run_plans(
             }
             if !is_ranked && may_use_index {
                 is_ranked = rank_by_distance(context, &filter, ranker)?
+                    || rank_by_child_text(context, &filter, ranker)?
                     || rank_by_text_index(context, &filter, ranker)?;
             }
             is_ranked

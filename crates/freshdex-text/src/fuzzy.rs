@@ -68,6 +68,20 @@ impl<'a> FuzzyMatcher<'a> {
         self.compute_similarity(term).is_some()
     }
 
+    /// Returns the state after `byte`, or `None` if no term continues that way. `None` as `state` is the start.
+    #[inline]
+    pub fn read_byte(&self, state: Option<EditState>, byte: u8) -> Option<EditState> {
+        let mut automaton = self;
+        let state = state.unwrap_or_else(|| automaton.get_start_state());
+        automaton.compute_next_state(state, byte)
+    }
+
+    /// Returns whether the bytes that led to `state` are a matching term.
+    #[inline]
+    pub fn accepts_state(&self, state: EditState) -> bool {
+        state.pending_bytes == 0 && { self }.compute_output(state).is_some()
+    }
+
     /// Sorts terms with their similarities into the order in which `max_expansions` takes them.
     pub fn sort_candidates<T: Ord>(candidates: &mut [(T, f32)]) {
         candidates.sort_unstable_by(|left, right| {

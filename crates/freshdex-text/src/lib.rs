@@ -28,13 +28,13 @@ mod vocabulary;
 pub use bm25::{Bm25, FieldStatistics};
 pub use fragments::split_fragments;
 pub use freshdex_analysis::{LocatedToken, analyze};
-pub use fuzzy::FuzzyMatcher;
+pub use fuzzy::{EditState, FuzzyMatcher};
 pub use memtable::{TextMemtable, TextMemtableWriter};
 pub use pattern::{PatternSyntax, TermPattern};
 pub use removal::{EntryTotals, mark_dead_entries, mark_removed_entries};
 pub use search::{
     EntryAddress, EntryFilter, FieldSnapshot, NO_ENTRY, NO_MATCH, Precision, ScoredEntry,
-    SpanQuery, SpanScoring, TextQuery, TextSearcher, list_positions, retain_positions,
+    SpanQuery, SpanReader, SpanScoring, TextQuery, TextSearcher, list_positions, retain_positions,
 };
 pub use segment::{TextSegment, TokenCounter, write_segment, write_segment_for_version};
 pub use source::TextSource;

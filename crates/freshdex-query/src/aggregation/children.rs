@@ -274,7 +274,7 @@ impl<'a, 'c> ChildColumn<'a, 'c> {
     ) -> Result<Self> {
         Ok(Self {
             scope,
-            field: ChildField::open(context.snapshot, field_id, scope.object_id)?,
+            field: ChildField::open(context, field_id, scope.object_id)?,
             budget: context.budget,
         })
     }
@@ -286,13 +286,25 @@ impl ComputedColumn for ChildColumn<'_, '_> {
         let mut length = 0;
         self.field
             .visit_runs(&located.create_batch(), |first_child, cells| {
+                let ids = &located.child_ids[first_child..][..cells.len()];
+                // Most batches lack only some children of their first and last rows.
+                if length == 0
+                    && cells.len() >= child_ids.len()
+                    && let Some(start) = ids.iter().position(|&id| id != UNSELECTED)
+                    && ids[start..].starts_with(child_ids)
+                {
+                    child_ids.clone_into(&mut batch.row_ids);
+                    cells[start..][..child_ids.len()].clone_into(&mut batch.values);
+                    length = child_ids.len();
+                    return;
+                }
                 if batch.values.len() < length + cells.len() {
                     batch
                         .values
                         .resize(length + cells.len() + child_ids.len(), 0);
                     batch.row_ids.resize(batch.values.len(), 0);
                 }
-                for (&child_id, &cell) in located.child_ids[first_child..].iter().zip(cells) {
+                for (&child_id, &cell) in ids.iter().zip(cells) {
                     (batch.row_ids[length], batch.values[length]) = (child_id, cell);
                     length += usize::from(child_id != UNSELECTED);
                 }

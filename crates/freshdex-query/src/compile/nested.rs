@@ -268,7 +268,7 @@ impl<'a> Compiler<'a> {
         ) {
             return Err(create_error());
         }
-        let field = ChildField::open(snapshot, field_id, object_id)?;
+        let field = ChildField::open(self.context, field_id, object_id)?;
         Ok(ChildQuery {
             node: ChildNode::Values(field.into(), row_filter.clone()),
             row_filter,
@@ -354,7 +354,7 @@ impl<'a> Compiler<'a> {
                 (vec![(0, terms)], any_term)
             }
             _ => {
-                let field = ChildField::open_owners(snapshot, field_id, object_id)?;
+                let field = ChildField::open_owners(self.context, field_id, object_id)?;
                 let row_filter = self.compile_hidden_exists(get_owners_id(field_id))?;
                 let node = ChildNode::Values(field.into(), row_filter.clone());
                 return Ok(ChildQuery {
@@ -378,12 +378,11 @@ impl<'a> Compiler<'a> {
         } else {
             searcher.without_scores()
         };
-        let spans = searcher.prepare_spans(&elements, scoring)?;
         let Some(text) = ChildText::new(
             snapshot,
             (field_id, object_id),
             index.get_liveness(),
-            spans,
+            |read_spans| searcher.prepare_spans(&elements, scoring, read_spans),
             needs_scores,
         )?
         else {

@@ -36,10 +36,9 @@ impl<'a> ChildFunctions<'a> {
                 Some((_, FieldFunction::Script(_))) => {
                     return Err(create_unsupported_error("script_score", "nested"));
                 }
-                Some((field_id, function)) => Some((
-                    ChildField::open(context.snapshot, field_id, object_id)?,
-                    function,
-                )),
+                Some((field_id, function)) => {
+                    Some((ChildField::open(context, field_id, object_id)?, function))
+                }
                 None => None,
             };
             functions.push(ChildFunction {

@@ -5,7 +5,7 @@ use freshdex_core::query::nested::ChildScoreMode;
 use freshdex_text::NO_MATCH;
 
 use super::query::combine_child_scores;
-use super::{ChildNode, NestedObject};
+use super::{ChildBatch, ChildNode, NestedObject};
 use crate::Budget;
 use crate::row_set::{BATCH_ROW_COUNT, retain_rows};
 
@@ -25,10 +25,9 @@ impl NestedClause<'_> {
         self.node.count_clauses() * ROW_NANOS
     }
 
-    /// Returns `reduce` of the scores of each row's children; [`NO_MATCH`] once the budget is exceeded.
+    /// Calls `visit` with batches of `row_ids` and the scores of their children, until the budget is exceeded.
     #[inline]
-    fn reduce_scores(&self, row_ids: &[RowId], reduce: impl Fn(&[f32]) -> f32) -> Vec<f32> {
-        let mut results = Vec::with_capacity(row_ids.len());
+    fn visit_scores(&self, row_ids: &[RowId], mut visit: impl FnMut(&ChildBatch<'_>, &[f32])) {
         let clause_count = self.node.count_clauses();
         for row_ids in row_ids.chunks(BATCH_ROW_COUNT) {
             let batch = self.object.read_children(row_ids);
@@ -37,33 +36,52 @@ impl NestedClause<'_> {
             if self.budget.charge_work(nanos * clause_count).is_err() {
                 break;
             }
-            let scores = self.node.compute_scores(&batch);
-            results
-                .extend((0..row_ids.len()).map(|index| reduce(&scores[batch.get_children(index)])));
+            visit(
+                &batch,
+                &self.node.compute_checked_scores(&batch, self.budget),
+            );
         }
-        results.resize(row_ids.len(), NO_MATCH);
-        results
     }
 
     /// Returns the score of each row, or [`NO_MATCH`].
     pub fn compute_scores(&self, row_ids: &[RowId]) -> Vec<f32> {
-        self.reduce_scores(row_ids, |scores| {
-            combine_child_scores(self.score_mode, scores)
-        })
-    }
-
-    fn find_best_scores(&self, row_ids: &[RowId]) -> Vec<f32> {
-        let select_max = |best: f32, &score: &f32| if score > best { score } else { best };
-        self.reduce_scores(row_ids, |scores| scores.iter().fold(NO_MATCH, select_max))
+        let mut results = Vec::with_capacity(row_ids.len());
+        self.visit_scores(row_ids, |batch, scores| {
+            let score_row =
+                |index| combine_child_scores(self.score_mode, &scores[batch.get_children(index)]);
+            results.extend((0..batch.row_ids.len()).map(score_row));
+        });
+        results.resize(row_ids.len(), NO_MATCH);
+        results
     }
 
     pub fn matches_row(&self, row_id: RowId) -> bool {
-        self.find_best_scores(&[row_id])[0] >= 0.0
+        let mut row_ids = vec![row_id];
+        self.retain_matches(&mut row_ids);
+        !row_ids.is_empty()
     }
 
     /// Removes the rows that do not match.
     pub fn retain_matches(&self, row_ids: &mut Vec<RowId>) {
-        let mut scores = self.find_best_scores(row_ids).into_iter();
-        retain_rows(row_ids, |_| scores.next() >= Some(0.0));
+        let mut flags = Vec::with_capacity(row_ids.len());
+        // Per child, and once more at the end: the number of earlier matches. So no branch depends on a row's length.
+        let mut match_counts = vec![0];
+        // A function must not fail the search, because another clause can still reject the row.
+        self.budget.suppress_failures(|| {
+            self.visit_scores(row_ids, |batch, scores| {
+                let mut match_count = 0_u32;
+                match_counts.truncate(1);
+                match_counts.extend(scores.iter().map(|&score| {
+                    match_count += u32::from(score >= 0.0);
+                    match_count
+                }));
+                let has_match = |starts: &[u32]| {
+                    match_counts[starts[0] as usize] < match_counts[starts[1] as usize]
+                };
+                flags.extend(batch.starts.windows(2).map(has_match));
+            })
+        });
+        let mut flags = flags.into_iter();
+        retain_rows(row_ids, |_| flags.next() == Some(true));
     }
 }

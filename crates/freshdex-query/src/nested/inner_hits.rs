@@ -13,10 +13,10 @@ use freshdex_core::{Error, Result, RowId};
 use super::{ChildBatch, ChildField, ChildNode, NestedObject};
 use crate::compile::compile_child_query;
 use crate::context::SearchContext;
-use crate::fetch_documents;
 use crate::filter::text::ScoreUsage;
 use crate::order::compare_sort_values;
 use crate::rank::compute_sort_value;
+use crate::{Budget, fetch_documents};
 
 const PARSE_NANOS_PER_BYTE: u64 = 9;
 
@@ -26,6 +26,7 @@ struct ChildRanker<'a> {
     path: &'a str,
     object: NestedObject<'a>,
     node: ChildNode<'a>,
+    named_nodes: Vec<ChildNode<'a>>,
     /// By sort key. `None` is the score.
     sort_fields: Vec<Option<ChildField<'a>>>,
     children: Vec<ChildRanker<'a>>,
@@ -61,7 +62,7 @@ pub(crate) fn list_inner_hits<'a>(
             false => JsonValue::parse_source(decode_text(&json)?)?,
         };
         let rank_row = |ranker: &ChildRanker<'_>| {
-            let children = ranker.read_row(row_ids, &source);
+            let children = ranker.read_row(row_ids, &source, context.budget);
             children.rank_children(context, &document, 0..children.scores.len())
         };
         results.push(rankers.iter().map(rank_row).collect::<Result<_>>()?);
@@ -73,6 +74,8 @@ pub(crate) fn list_inner_hits<'a>(
 struct RowChildren<'r> {
     ranker: &'r ChildRanker<'r>,
     scores: Vec<f32>,
+    /// The scores under each named query.
+    named_scores: Vec<Vec<f32>>,
     sort_values: Vec<Vec<SortValue>>,
     /// For each nested object from the outermost one on: the index of the child's ancestor among its siblings.
     offsets: Vec<Vec<u32>>,
@@ -91,14 +94,22 @@ impl<'a> ChildRanker<'a> {
             let open_field = |key: &SortKey| match &key.target {
                 SortTarget::Score => Ok(None),
                 SortTarget::Field(field_id) => {
-                    ChildField::open(snapshot, *field_id, object_id).map(Some)
+                    ChildField::open(context, *field_id, object_id).map(Some)
                 }
                 _ => Err(Error::invalid_request(
                     "[sort] of nested [inner_hits] supports only fields and [_score]",
                 )),
             };
+            let compile_name = |(_, query): &(_, _)| {
+                Ok(compile_child_query(context, object_id, query, ScoreUsage::None)?.node)
+            };
             Ok(Self {
                 request,
+                named_nodes: request
+                    .named_queries
+                    .iter()
+                    .map(compile_name)
+                    .collect::<Result<_>>()?,
                 object: NestedObject::open(snapshot, object_id)?,
                 path: snapshot.get_schema().get_nested_path(object_id),
                 node: compile_child_query(context, object_id, &request.query, ScoreUsage::Ranking)?
@@ -114,9 +125,14 @@ impl<'a> ChildRanker<'a> {
         !self.request.source_filter.is_disabled || self.children.iter().any(Self::needs_source)
     }
 
-    fn read_row<'r>(&'r self, row_ids: &[RowId], source: &'r JsonValue<'r>) -> RowChildren<'r> {
+    fn read_row<'r>(
+        &'r self,
+        row_ids: &[RowId],
+        source: &'r JsonValue<'r>,
+        budget: &Budget<'_>,
+    ) -> RowChildren<'r> {
         let batch = self.object.read_children(row_ids);
-        let scores = self.node.compute_scores(&batch);
+        let scores = self.node.compute_checked_scores(&batch, budget);
         let mut sort_values = vec![Vec::new(); scores.len()];
         for (key, field) in self.request.sort.iter().zip(&self.sort_fields) {
             let mut cells = vec![Vec::new(); scores.len()];
@@ -146,11 +162,16 @@ impl<'a> ChildRanker<'a> {
             let ancestors = ranker
                 .object
                 .list_ancestors(&ranker.object.read_children(row_ids), self.object.object_id);
-            (ranker.read_row(row_ids, source), ancestors)
+            (ranker.read_row(row_ids, source, budget), ancestors)
         };
         RowChildren {
             ranker: self,
             scores,
+            named_scores: Vec::from_iter(
+                self.named_nodes
+                    .iter()
+                    .map(|node| node.compute_scores(&batch)),
+            ),
             sort_values,
             offsets: self.object.list_offsets(&batch),
             sources: sources.into_iter().map(|child| child.value).collect(),
@@ -224,6 +245,11 @@ impl RowChildren<'_> {
                     sort_values: self.sort_values[child].clone(),
                 },
                 offsets: self.offsets[child].clone(),
+                matched_queries: (0..)
+                    .zip(&self.named_scores)
+                    .filter(|(_, scores)| scores[child] >= 0.0)
+                    .map(|(index, _)| index)
+                    .collect(),
                 children: self
                     .children
                     .iter()

@@ -1,6 +1,7 @@
 //! The children of nested objects. They have no row ids: a batch of rows numbers its children, and reads their values
 //! from the rows' [hidden fields](freshdex_core::schema::nested).
 
+mod field;
 mod filter;
 mod inner_hits;
 mod query;
@@ -9,18 +10,16 @@ mod text;
 
 use std::ops::Range;
 
-use freshdex_core::schema::nested::{
-    ChildRole, TaggedIndex, get_links_id, get_owners_id, get_values_id,
-};
+use freshdex_core::schema::nested::{ChildRole, TaggedIndex, get_links_id};
 use freshdex_core::{Error, FieldId, Result, RowId};
-use freshdex_shard::{AttributeColumn, Cell, MISSING_CELL, Snapshot};
+use freshdex_shard::{AttributeColumn, Cell, MULTIPLE_CELL, Snapshot};
 
+pub(crate) use self::field::ChildField;
 pub(crate) use self::filter::NestedClause;
 pub(crate) use self::inner_hits::list_inner_hits;
 pub(crate) use self::query::{ChildNode, ChildQuery};
 pub(crate) use self::sort::ChildSelection;
 pub(crate) use self::text::ChildText;
-use crate::filter::attribute::Attribute;
 use crate::filter::get_field;
 
 /// The children that some rows have in one nested object.
@@ -109,16 +108,26 @@ impl<'a> NestedObject<'a> {
     }
 
     pub fn read_children<'r>(&self, row_ids: &'r [RowId]) -> ChildBatch<'r> {
-        let mut starts = Vec::with_capacity(row_ids.len() + 1);
         let mut child_count = 0;
-        self.counts
-            .visit_values(row_ids, &read_cells(self.counts, row_ids), |_, cells| {
-                starts.push(child_count);
-                child_count += cells
-                    .first()
-                    .map_or(0, |&cell| TaggedIndex::decode_cell(cell).index);
-            });
-        starts.push(child_count);
+        // The cell of a row without a count is negative.
+        let add_count = |(cell, &row_id): (Cell, _)| {
+            let cell = if cell == MULTIPLE_CELL {
+                self.counts.get_values(row_id)[0]
+            } else {
+                cell
+            };
+            child_count += TaggedIndex::decode_cell(cell.max(0)).index;
+            child_count
+        };
+        let starts = [0]
+            .into_iter()
+            .chain(
+                read_cells(self.counts, row_ids)
+                    .into_iter()
+                    .zip(row_ids)
+                    .map(add_count),
+            )
+            .collect();
         ChildBatch { row_ids, starts }
     }
 
@@ -180,77 +189,5 @@ impl<'a> FieldScope<'a> {
             let ancestors = self.owner.list_ancestors(&inner_batch, self.object_id);
             (inner_batch, ancestors)
         })
-    }
-}
-
-/// An attribute as the children of one object have it.
-#[derive(Clone)]
-pub(crate) struct ChildField<'a> {
-    /// Its column has the values of all children of a row, as that of an array does.
-    pub attribute: Attribute<'a>,
-    /// The scope, the owners and the values. `None` if the children do not have the field.
-    columns: Option<(FieldScope<'a>, AttributeColumn<'a>, AttributeColumn<'a>)>,
-}
-
-impl<'a> ChildField<'a> {
-    pub fn open(snapshot: &'a Snapshot, field_id: FieldId, object_id: FieldId) -> Result<Self> {
-        let attribute = Attribute::open_nested(snapshot, field_id)?;
-        let Some(scope) = FieldScope::open(snapshot, field_id, object_id)? else {
-            return Ok(Self {
-                attribute,
-                columns: None,
-            });
-        };
-        let owners = open_hidden_column(snapshot, get_owners_id(field_id))?;
-        let values = open_hidden_column(snapshot, get_values_id(field_id))?;
-        Ok(Self {
-            attribute,
-            columns: Some((scope, owners, values)),
-        })
-    }
-
-    /// Opens the owners of a text field as an attribute, in which exactly the children with a text have a value.
-    pub fn open_owners(
-        snapshot: &'a Snapshot,
-        field_id: FieldId,
-        object_id: FieldId,
-    ) -> Result<Self> {
-        let attribute = Attribute::open_nested(snapshot, get_owners_id(field_id))?;
-        let scope = FieldScope::open(snapshot, field_id, object_id)?;
-        Ok(Self {
-            attribute,
-            columns: scope.map(|scope| (scope, attribute.column, attribute.column)),
-        })
-    }
-
-    /// Visits the values in source order, as runs with one value each of consecutive children, from the given index on.
-    #[inline]
-    pub fn visit_runs(&self, batch: &ChildBatch<'_>, mut visit: impl FnMut(usize, &[Cell])) {
-        let Some((scope, owners, values)) = &self.columns else {
-            return;
-        };
-        let inner = scope.read_inner_children(batch);
-        let own_batch = inner.as_ref().map_or(batch, |inner| &inner.0);
-        let owner_cells = read_cells(*owners, batch.row_ids);
-        visit_lists(*values, batch.row_ids, |row_index, cells| {
-            let children = own_batch.get_children(row_index);
-            if owner_cells[row_index] == MISSING_CELL && inner.is_none() {
-                return visit(children.start, &cells[..cells.len().min(children.len())]);
-            }
-            let owners = owners.get_values(batch.row_ids[row_index]);
-            for (index, cell) in cells.iter().enumerate() {
-                let offset = owners
-                    .get(index)
-                    .map_or(index, |&cell| TaggedIndex::decode_cell(cell).index as usize);
-                if let Some(child) = children.clone().nth(offset) {
-                    visit(
-                        inner
-                            .as_ref()
-                            .map_or(child, |inner| inner.1[child] as usize),
-                        std::slice::from_ref(cell),
-                    );
-                }
-            }
-        });
     }
 }

@@ -5,9 +5,11 @@ use freshdex_core::query::nested::ChildScoreMode;
 use freshdex_text::NO_MATCH;
 
 use super::{ChildBatch, ChildField, ChildText, NestedObject};
+use crate::Budget;
 use crate::filter::Filter;
 use crate::function_score::ChildFunctions;
 use crate::scorer::{ScoreCombination, boost_score};
+use crate::simd::run_vectorized;
 
 /// A query on the children of one object.
 pub(crate) struct ChildQuery<'a> {
@@ -19,6 +21,8 @@ pub(crate) struct ChildQuery<'a> {
     /// The score of every match, if they all have the same.
     pub constant_score: Option<f32>,
 }
+
+type ScoreBound<'a> = Box<dyn Fn(f32) -> f32 + 'a>;
 
 pub(crate) enum ChildNode<'a> {
     /// All children, or none with [`NO_MATCH`].
@@ -73,9 +77,11 @@ fn mark_values(
 ) -> Vec<f32> {
     let mut scores = vec![NO_MATCH; batch.count_children()];
     field.visit_runs(batch, |first_child, cells| {
-        for (score, &cell) in scores[first_child..].iter_mut().zip(cells) {
-            *score = std::hint::select_unpredictable(is_match(cell), 1.0, *score);
-        }
+        run_vectorized(|| {
+            for (score, &cell) in scores[first_child..].iter_mut().zip(cells) {
+                *score = std::hint::select_unpredictable(is_match(cell), 1.0, *score);
+            }
+        })
     });
     scores
 }
@@ -111,6 +117,116 @@ impl ChildNode<'_> {
             }
             Self::Functions(node, functions) => node.count_clauses() + functions.count_clauses(),
             _ => 0,
+        }
+    }
+
+    /// Returns a text clause that each match has, and a bound on a child's score given that clause's, if the other
+    /// clauses add only constants.
+    pub fn find_scoring_text(&self) -> Option<(&ChildText<'_>, ScoreBound<'_>)> {
+        match self {
+            Self::Text(text) => Some((text, Box::new(|score| score))),
+            Self::Boost(node, factor) => {
+                let (text, bound_score) = node.find_scoring_text()?;
+                Some((
+                    text,
+                    Box::new(move |score| boost_score(bound_score(score), *factor)),
+                ))
+            }
+            Self::Combination {
+                required,
+                optional,
+                minimum_match_count,
+                constant_score: None,
+                ..
+            } => {
+                let candidates = match required[..] {
+                    [] if *minimum_match_count > 0 && optional.len() == 1 => optional,
+                    _ => required,
+                };
+                let scoring_node = candidates
+                    .iter()
+                    .find(|node| node.bound_constant_score().is_none())?;
+                let other_nodes = required
+                    .iter()
+                    .chain(optional)
+                    .filter(|node| !std::ptr::eq(*node, scoring_node));
+                let other_score: f64 = other_nodes
+                    .map(|node| node.bound_constant_score().map(f64::from))
+                    .sum::<Option<_>>()?;
+                let (text, bound_score) = scoring_node.find_scoring_text()?;
+                Some((
+                    text,
+                    Box::new(move |score| {
+                        ((f64::from(bound_score(score)) + other_score) as f32).next_up()
+                    }),
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the highest score of a clause that has only one.
+    fn bound_constant_score(&self) -> Option<f32> {
+        match self {
+            Self::Constant(score) | Self::ConstantScore(_, score) => Some(score.max(0.0)),
+            Self::Values(..) | Self::Rows(_) => Some(1.0),
+            Self::Combination { constant_score, .. } => *constant_score,
+            Self::Boost(node, factor) => Some(boost_score(node.bound_constant_score()?, *factor)),
+            _ => None,
+        }
+    }
+
+    /// Like [`Self::compute_scores`], but a function fails the search only for a child that no other clause rejects.
+    pub fn compute_checked_scores(&self, batch: &ChildBatch<'_>, budget: &Budget<'_>) -> Vec<f32> {
+        let mut scores = Vec::new();
+        if budget.suppress_failures(|| scores = self.compute_scores(batch)) {
+            self.report_failures(batch, budget, vec![true; scores.len()]);
+        }
+        scores
+    }
+
+    /// Applies the functions again, to the children that `is_scored` and that match each clause above the function.
+    #[cold]
+    fn report_failures(
+        &self,
+        batch: &ChildBatch<'_>,
+        budget: &Budget<'_>,
+        mut is_scored: Vec<bool>,
+    ) {
+        let mut scores = Vec::new();
+        budget.suppress_failures(|| scores = self.compute_scores(batch));
+        (is_scored.iter_mut().zip(scores)).for_each(|(flag, score)| *flag &= score >= 0.0);
+        match self {
+            Self::Combination {
+                required, optional, ..
+            } => {
+                for node in required.iter().chain(optional) {
+                    node.report_failures(batch, budget, is_scored.clone());
+                }
+            }
+            Self::Boost(node, _) => node.report_failures(batch, budget, is_scored),
+            Self::Functions(node, functions) => {
+                let mut scores = Vec::from_iter(
+                    is_scored
+                        .iter()
+                        .map(|&flag| if flag { 1.0 } else { NO_MATCH }),
+                );
+                functions.apply_functions(batch, &mut scores);
+                node.report_failures(batch, budget, is_scored);
+            }
+            Self::Nested {
+                object,
+                outer_id,
+                node,
+                ..
+            } => {
+                let inner_batch = object.read_children(batch.row_ids);
+                let ancestors = object.list_ancestors(&inner_batch, *outer_id).into_iter();
+                let flags =
+                    ancestors.map(|ancestor| is_scored.get(ancestor as usize) == Some(&true));
+                node.report_failures(&inner_batch, budget, flags.collect());
+            }
+            _ => {}
         }
     }
 
@@ -157,13 +273,15 @@ impl ChildNode<'_> {
                     |nodes: &[Self], is_scored: bool, [on_match, on_miss]: [i32; 2]| {
                         for node in nodes {
                             let scores = node.compute_scores(batch);
-                            for (count, &score) in missing_counts.iter_mut().zip(&scores) {
-                                *count = count.saturating_add(if score >= 0.0 {
-                                    on_match
-                                } else {
-                                    on_miss
-                                });
-                            }
+                            run_vectorized(|| {
+                                for (count, &score) in missing_counts.iter_mut().zip(&scores) {
+                                    *count = count.saturating_add(if score >= 0.0 {
+                                        on_match
+                                    } else {
+                                        on_miss
+                                    });
+                                }
+                            });
                             for (sum, &score) in sums.iter_mut().zip(&scores).filter(|_| is_scored)
                             {
                                 *sum = sum.add_score(score.max(0.0));

@@ -27,7 +27,7 @@ impl<'a> ChildSelection<'a> {
             levels.push((NestedObject::open(context.snapshot, *object_id)?, node));
         }
         Ok(Self {
-            field: ChildField::open(context.snapshot, sort.field_id, object_id)?,
+            field: ChildField::open(context, sort.field_id, object_id)?,
             levels,
         })
     }

@@ -1,5 +1,6 @@
 //! Finds a shard's first hits. Each plan offers the [`Ranker`] a subset of the matches that contains them.
 
+mod child_text;
 mod collapse;
 mod competitive;
 mod distance;
@@ -19,6 +20,7 @@ mod text_top;
 pub(crate) mod top_buffer;
 mod values;
 
+pub(crate) use child_text::rank_by_child_text;
 pub(crate) use distance::rank_by_distance;
 pub(crate) use exact_vector::rank_by_exact_vector;
 pub(crate) use general::{rank_matches, rank_rows};

@@ -72,7 +72,10 @@ impl ZoneContent for KeywordOrder {
 /// Returns the indexes of `keywords` in byte order, and the end of each run of equal keywords.
 ///
 /// It sorts by [`KEY_BYTES`] bytes at a time, so comparisons read no keyword, and a common prefix is read once.
-fn sort_keywords(keywords: &[&[u8]], budget: &Budget<'_>) -> Option<(Vec<SortItem>, Vec<u32>)> {
+pub(super) fn sort_keywords(
+    keywords: &[&[u8]],
+    budget: &Budget<'_>,
+) -> Option<(Vec<SortItem>, Vec<u32>)> {
     let mut items = Vec::from_iter((0..keywords.len() as u32).map(|index| (0, index)));
     let mut is_run_end = vec![false; items.len() + 1];
     // Ranges of `items`, each with the length of a prefix that its keywords share.

@@ -5,11 +5,15 @@
 //! | [`ValueIndex`] | filters on numbers and keyword ids, sorts by numbers, histograms and ranges of many rows |
 //! | [`KeywordOrder`] | ranges, prefixes and sorts of keywords |
 //! | [`PackedValues`] | `terms` and `cardinality` aggregations |
+//! | [`ChildValues`] | filters, sorts and aggregations of nested children |
+//! | [`CompletionOrder`] | the `completion` suggester |
 //!
 //! An index is immutable. Searches read its stale rows from the column, and record that time as waste. When the waste
 //! is near the cost of a build, a search indexes the changed rows as a *delta*, or the whole zone if they are many. Builds
 //! therefore take about as long as the reads that they replace, and an attribute that no search scans takes no memory.
 
+mod child_values;
+mod completion_order;
 mod filter;
 mod keyword_order;
 mod packed_values;
@@ -18,6 +22,8 @@ mod reader;
 mod totals;
 mod value_index;
 
+pub(crate) use child_values::{CHUNK_VALUE_COUNT, ChildValues};
+pub(crate) use completion_order::CompletionOrder;
 pub(crate) use filter::{ZoneFilter, ZonePredicate};
 use freshdex_core::RowId;
 use freshdex_shard::{BLOCK_ROW_COUNT, ZONE_BLOCK_COUNT, ZoneMasks};
@@ -46,10 +52,12 @@ const READ_VALUE_NANOS: u64 = 3;
 
 /// One kind of index.
 pub(crate) trait ZoneContent: Sized + Send + Sync + 'static {
-    /// Differs between the kinds.
+    /// Differs between the kinds that one column can have.
     const SLOT_NUMBER: usize;
     /// Estimated cost of [`Self::build_index`] per value.
     const VALUE_NANOS: u64;
+    /// Otherwise [`ZoneValues`] has each value of a row once.
+    const KEEPS_REPEATED_VALUES: bool = false;
 
     /// Returns `None` if the values are not worth an index, or if `budget` is exceeded.
     fn build_index(
@@ -66,7 +74,7 @@ pub(crate) trait ZoneContent: Sized + Send + Sync + 'static {
     }
 }
 
-/// The distinct values of each row of a zone, one row after the other.
+/// The values of each row of a zone, one row after the other.
 pub(crate) struct ZoneValues {
     /// Per row, and once more at the end: the number of earlier values.
     row_starts: Vec<u32>,
@@ -77,7 +85,7 @@ pub(crate) struct ZoneValues {
 
 impl ZoneValues {
     /// `rows` ascend. Their positions become the row offsets.
-    fn read_rows(
+    fn read_rows<T: ZoneContent>(
         expected_value_count: usize,
         attribute: Attribute<'_>,
         rows: &[RowId],
@@ -105,7 +113,9 @@ impl ZoneValues {
                     match row_values {
                         [value] => values.push(*value),
                         _ if values.len() > MAX_VALUE_COUNT => {}
-                        _ if attribute.dictionary.is_some() => values.extend_from_slice(row_values),
+                        _ if T::KEEPS_REPEATED_VALUES || attribute.dictionary.is_some() => {
+                            values.extend_from_slice(row_values)
+                        }
                         _ => values.extend(row_values.iter().dedup()),
                     }
                 });

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use freshdex_core::RowId;
 use freshdex_core::bitmap::list_set_bits;
-use freshdex_shard::{ZONE_BLOCK_COUNT, ZoneIndex, ZoneMasks, ZoneSlot};
+use freshdex_shard::{
+    BLOCK_ROW_COUNT, ZONE_BLOCK_COUNT, ZONE_ROW_COUNT, ZoneIndex, ZoneMasks, ZoneSlot,
+};
 
 use super::{
     MAX_VALUE_COUNT, OPEN_NANOS, READ_VALUE_NANOS, ZoneContent, ZoneValues, create_masks,
@@ -177,7 +179,7 @@ impl<T: ZoneContent> ZoneReader<T> {
         }
         self.build_allowance_nanos -= build_nanos as i64;
         let build_content = |row_ids: &[RowId]| {
-            let values = ZoneValues::read_rows(
+            let values = ZoneValues::read_rows::<T>(
                 value_count.min(MAX_VALUE_COUNT),
                 *attribute,
                 row_ids,
@@ -229,6 +231,23 @@ impl<T: ZoneContent> ZoneReader<T> {
             &mut Vec::new(),
         )
         .to_vec()
+    }
+
+    /// Returns whether the index may be wrong for the row at `row_offset`.
+    #[inline]
+    pub fn is_stale_row(&self, row_offset: u16) -> bool {
+        let offset = usize::from(row_offset);
+        self.has_stale_rows
+            && self.stale_rows[offset / BLOCK_ROW_COUNT] >> (offset % BLOCK_ROW_COUNT) & 1 == 1
+    }
+
+    /// Returns the rows of the open zone that have to be read from the column.
+    pub fn list_unindexed_rows(&self, context: SearchContext<'_>) -> Vec<RowId> {
+        let rows = self.zone_number * ZONE_ROW_COUNT as u32..context.snapshot.get_row_id_bound();
+        match self.index {
+            Some(_) => self.list_stale_rows(),
+            None => rows.take(ZONE_ROW_COUNT).collect(),
+        }
     }
 
     /// Moves the rows for which the index may be wrong from `masks` to `stale_masks`, which start `block_offset`

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use freshdex_core::Result;
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
-use freshdex_shard::{ZONE_ROW_COUNT, ZoneMasks};
+use freshdex_shard::ZoneMasks;
 use itertools::Itertools;
 
 use super::{OPEN_NANOS, Postings, ZoneContent, ZoneReader, ZoneValues, collect_masks};
@@ -159,11 +159,7 @@ pub(crate) fn find_upper_bound(
                 .filter_map(|index| index?.values.last().copied())
                 .max(),
         );
-        let zone_rows = zone_number * ZONE_ROW_COUNT as u32..context.snapshot.get_row_id_bound();
-        let row_ids = match reader.get_content() {
-            Some(_) => reader.list_stale_rows(),
-            None => zone_rows.take(ZONE_ROW_COUNT).collect(),
-        };
+        let row_ids = reader.list_unindexed_rows(context);
         reader.add_waste(&attribute, row_ids.len() as u64 * row_nanos);
         RowSet::Sparse(row_ids).visit_cell_batches(
             attribute.column,

@@ -23,5 +23,6 @@ mod scripts;
 mod table;
 mod text_scans;
 mod text_trees;
+mod variants;
 mod vector_scans;
 mod zones;

@@ -27,7 +27,7 @@ use crate::table::Row;
 struct Index<'a>(&'a [ShardView]);
 
 /// The snapshots without the model's tables, which are not `Sync`.
-struct Reader(Vec<freshdex_shard::Snapshot>);
+pub struct Reader(pub Vec<freshdex_shard::Snapshot>);
 
 impl IndexReader for Reader {
     async fn rank_rows(&self, request: SearchRequest) -> Result<MergedResult> {

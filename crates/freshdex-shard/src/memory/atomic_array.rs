@@ -48,6 +48,7 @@ pub(super) fn locate_word(index: u32) -> (usize, usize) {
     (segment, position as usize ^ get_segment_length(segment))
 }
 
+#[inline]
 pub(super) fn get_segment_length(segment: usize) -> usize {
     1 << segment
 }

@@ -1,19 +1,23 @@
-//! Matches and scores each [`TextSpan`] of an entry as a document of its own: the text of one child of a nested object.
+//! Matches and scores each span of an entry as a document of its own: the text of one child of a nested object.
 
-use freshdex_core::schema::nested::TextSpan;
+use std::sync::Arc;
+
 use freshdex_core::{Result, RowId, Version};
 
 use super::multi_phrase::{Occurrence, Slot, SlotCursor, compute_frequency, count_exact_matches};
 use super::query::Matcher;
-use super::term_query::TermQuery;
+use super::span_lists::{SPAN_WORK, SpanReader, find_span};
+use super::term_query::{Term, TermQuery};
 use super::transcoder::ListUsage;
-use super::{TextQuery, TextSearcher};
+use super::{EntryAddress, NO_MATCH, TextQuery, TextSearcher};
 use crate::FieldStatistics;
 use crate::postings::positions::read_positions;
-use crate::postings::{Cursor, Hits, PositionReader, Postings};
+use crate::postings::{Hits, PositionReader, Postings};
+use crate::prefetch::prefetch_element;
+use crate::segment::SpanPostings;
 
-/// The cost of finding the spans of one posting, in postings.
-const SPAN_WORK: usize = 8;
+/// A query without scores reads the positions if it has more terms, as a prefix can.
+const MAX_UNSCORED_TERM_COUNT: usize = 16;
 
 /// How the elements of a query combine. Each is a relative position with its alternative tokens.
 pub enum SpanScoring {
@@ -32,18 +36,27 @@ pub enum SpanScoring {
 
 pub struct SpanQuery<'a> {
     /// Holds the lists, and finds the entries with any of the tokens.
-    union: TextQuery<'a>,
-    slots: Vec<Slot>,
+    pub(super) union: TextQuery<'a>,
+    pub(super) slots: Vec<Slot>,
     /// By slot. They are zero until [`Self::compute_weights`].
-    weights: Vec<f32>,
+    pub(super) weights: Vec<f32>,
+    /// Parallel to the lists of `union`, or empty if the query reads only positions.
+    pub(super) span_postings: Vec<Option<Arc<SpanPostings>>>,
     scoring: SpanScoring,
+    read_spans: Box<SpanReader<'a>>,
 }
 
-/// Returns the index of the span that has `position`.
-fn find_span(cells: &[i64], position: u32) -> usize {
-    let later_index =
-        cells.partition_point(|&cell| TextSpan::decode_cell(cell).first_position <= position);
-    later_index.saturating_sub(1)
+/// The occurrences of a query's tokens in the children of a batch of rows.
+struct BatchOccurrences {
+    /// By slot, in ascending order. The high half is the child. The low half is a position in a phrase, and otherwise
+    /// a frequency.
+    lists: Vec<Vec<Occurrence>>,
+    /// By child. Valid for those with an occurrence.
+    norms: Vec<u8>,
+}
+
+fn is_same_child(left: &Occurrence, right: &Occurrence) -> bool {
+    left >> 32 == right >> 32
 }
 
 impl<'a> TextSearcher<'a> {
@@ -51,6 +64,7 @@ impl<'a> TextSearcher<'a> {
         self,
         elements: &[(u32, Vec<String>)],
         scoring: SpanScoring,
+        read_spans: Box<SpanReader<'a>>,
     ) -> Result<SpanQuery<'a>> {
         let usage = ListUsage {
             needs_positions: true,
@@ -70,33 +84,101 @@ impl<'a> TextSearcher<'a> {
                 slots[index as usize].is_repeated |= term.positions.len() > 1;
             }
         }
-        Ok(SpanQuery {
+        let mut query = SpanQuery {
             union: self.build_query(Matcher::Terms(TermQuery::new_match(terms, lists, 1))),
             weights: vec![0.0; slots.len()],
             slots,
+            span_postings: Vec::new(),
             scoring,
-        })
+            read_spans,
+        };
+        if query.get_minimum_match_count().is_some()
+            && query.get_terms().terms.len() <= MAX_UNSCORED_TERM_COUNT
+        {
+            query.load_span_postings()?;
+        }
+        Ok(query)
     }
 }
 
 impl<'a> SpanQuery<'a> {
-    fn get_terms(&self) -> &TermQuery<'a> {
+    pub(super) fn get_terms(&self) -> &TermQuery<'a> {
         match &self.union.matcher {
             Matcher::Terms(query) => query,
             _ => unreachable!("the union is a query of terms"),
         }
     }
 
-    fn get_postings(&self, first_list: usize, source_index: usize) -> Option<&Postings<'a>> {
-        self.get_terms().lists.postings[first_list + source_index].as_ref()
+    /// Returns `None` for a phrase.
+    pub(super) fn get_minimum_match_count(&self) -> Option<u32> {
+        match self.scoring {
+            SpanScoring::Terms {
+                minimum_match_count,
+            } => Some(minimum_match_count.max(1)),
+            SpanScoring::Blended { .. } => Some(1),
+            SpanScoring::Phrase { .. } => None,
+        }
     }
 
-    /// Counts the live spans with each token, of which the field has `span_count`. `read_spans` returns those of a row.
-    pub fn compute_weights<S: std::ops::Deref<Target = [i64]>>(
-        &mut self,
-        span_count: u64,
-        read_spans: impl Fn(RowId) -> S,
-    ) -> Result<()> {
+    /// Iterates over the lists that the tokens of `slot` have in one source.
+    pub(super) fn list_slot_postings(
+        &self,
+        slot: &Slot,
+        source_index: usize,
+    ) -> impl Iterator<Item = (&Postings<'a>, Option<&SpanPostings>)> {
+        slot.first_lists.iter().filter_map(move |first_list| {
+            let list_index = first_list + source_index;
+            let spans = self
+                .span_postings
+                .get(list_index)
+                .and_then(Option::as_deref);
+            Some((self.get_terms().lists.postings[list_index].as_ref()?, spans))
+        })
+    }
+
+    fn load_span_postings(&mut self) -> Result<()> {
+        let searcher = &self.union.searcher;
+        let lists = self
+            .get_terms()
+            .lists
+            .postings
+            .iter()
+            .zip(searcher.views.iter().cycle());
+        let load_list = |(postings, view): (&Option<_>, _)| {
+            (postings
+                .as_ref()
+                .map(|postings| searcher.load_span_postings(view, postings, &self.read_spans)))
+            .transpose()
+        };
+        self.span_postings = lists.map(load_list).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    /// Returns the number of live children with `term`.
+    fn count_children(&self, term: &Term) -> Result<u64> {
+        let searcher = &self.union.searcher;
+        let mut child_count = 0;
+        for (list_index, view) in (term.first_list..).zip(&searcher.views) {
+            if let (Some(postings), Some(list)) = (
+                &self.get_terms().lists.postings[list_index],
+                &self.span_postings[list_index],
+            ) {
+                child_count += match list.version == view.version
+                    || term.document_count == term.posting_count
+                {
+                    true => list.class_indexes.len() as u64,
+                    false => searcher.count_live_spans(view, postings, list)?,
+                };
+            }
+        }
+        Ok(child_count)
+    }
+
+    /// Counts the live spans with each token, of which the field has `span_count`.
+    pub fn compute_weights(&mut self, span_count: u64) -> Result<()> {
+        if self.span_postings.is_empty() {
+            self.load_span_postings()?;
+        }
         let statistics = FieldStatistics {
             document_count: span_count,
             ..self.union.searcher.statistics
@@ -105,8 +187,7 @@ impl<'a> SpanQuery<'a> {
         self.union.searcher.bm25 = bm25;
         let mut counts = std::collections::BTreeMap::new();
         for term in &self.get_terms().terms {
-            let repeat_count = self.count_repetitions(term.first_list, &read_spans)?;
-            counts.insert(term.first_list, term.document_count + repeat_count);
+            counts.insert(term.first_list, self.count_children(term)?);
         }
         let max_count = counts.values().copied().max().unwrap_or(0);
         for (index, slot) in self.slots.iter().enumerate() {
@@ -126,76 +207,39 @@ impl<'a> SpanQuery<'a> {
         Ok(())
     }
 
-    /// Returns by how many the live spans with a term exceed the live entries with it.
-    fn count_repetitions<S: std::ops::Deref<Target = [i64]>>(
-        &self,
-        first_list: usize,
-        read_spans: impl Fn(RowId) -> S,
-    ) -> Result<u64> {
-        let TextSearcher {
-            views,
-            budget,
-            is_live,
-            ..
-        } = &self.union.searcher;
-        let mut repeat_count = 0;
-        let mut positions = Vec::new();
-        for (source_index, view) in views.iter().enumerate() {
-            let postings = self.get_postings(first_list, source_index);
-            let Some(postings) = postings.filter(|postings| !postings.has_single_occurrences())
-            else {
-                continue;
-            };
-            let mut reader = PositionReader::new(postings, budget);
-            let ordinals =
-                Cursor::new(postings).take_while(|&ordinal| ordinal < view.visible_count);
-            for (index, ordinal) in ordinals.enumerate() {
-                positions.clear();
-                read_positions(&mut reader.seek_posting(index), |position| {
-                    positions.push(position)
-                });
-                budget.charge_work(positions.len() * SPAN_WORK)?;
-                if positions.len() > 1 && view.is_entry_live(ordinal, &**is_live) {
-                    let cells = read_spans(view.source.get_entry(ordinal).row_id);
-                    positions.dedup_by_key(|position| find_span(&cells, *position));
-                    repeat_count += positions.len() as u64 - 1;
-                }
-            }
-        }
-        Ok(repeat_count)
-    }
-
-    /// Passes the index among `row_ids`, the child and the score of each matching span to `visit`. `spans` is parallel to
-    /// `row_ids`. The result is arbitrary once the search is cancelled.
-    pub fn visit_matches<S: std::ops::Deref<Target = [i64]>>(
+    /// The parameters are those of [`Self::compute_scores`].
+    fn list_occurrences(
         &self,
         row_ids: &[RowId],
-        spans: &[S],
-        read_versions: impl FnOnce(&[RowId]) -> Vec<Version>,
-        mut visit: impl FnMut(usize, u32, f32),
-    ) {
-        // The spans of all rows are numbered in order.
-        let mut first_spans = Vec::with_capacity(row_ids.len());
-        let mut all_spans = Vec::new();
-        for (row_index, cells) in spans.iter().enumerate() {
-            first_spans.push(all_spans.len());
-            all_spans.extend(
-                cells
-                    .iter()
-                    .map(|&cell| (row_index, TextSpan::decode_cell(cell))),
-            );
+        child_starts: &[u32],
+        addresses: &[EntryAddress],
+    ) -> BatchOccurrences {
+        let budget = &self.union.searcher.budget;
+        let is_phrase = self.get_minimum_match_count().is_none();
+        let reads_positions = is_phrase || self.span_postings.is_empty();
+        let (mut span_cells, mut span_starts) = (Vec::new(), vec![0]);
+        if reads_positions {
+            (self.read_spans)(row_ids, &mut |cells| {
+                span_cells.extend_from_slice(cells);
+                span_starts.push(span_cells.len());
+            });
         }
-        let TextSearcher { budget, bm25, .. } = &self.union.searcher;
-        let mut occurrences = vec![Vec::<Occurrence>::new(); self.slots.len()];
+        let mut lists = vec![Vec::new(); self.slots.len()];
+        let mut norms = vec![0; child_starts[row_ids.len()] as usize];
         let mut hits = Box::new(Hits::new());
-        let addresses = self.union.locate_rows(row_ids, read_versions);
         self.union
             .searcher
-            .visit_source_batches(&addresses, |batch| {
-                for (slot, list) in self.slots.iter().zip(&mut occurrences) {
-                    for postings in (slot.first_lists.iter())
-                        .filter_map(|&first| self.get_postings(first, batch.source_index))
-                    {
+            .visit_source_batches(addresses, |batch| {
+                for (slot, list) in self.slots.iter().zip(&mut lists) {
+                    let mut add_occurrence =
+                        |row_index: usize, child_index: u32, norm: u8, low_half: u32| {
+                            let child = child_starts[row_index] + child_index;
+                            if child < child_starts[row_index + 1] {
+                                norms[child as usize] = norm;
+                                list.push(u64::from(child) << 32 | u64::from(low_half));
+                            }
+                        };
+                    for (postings, spans) in self.list_slot_postings(slot, batch.source_index) {
                         if budget
                             .charge_work(1 + batch.ordinals.len() * SPAN_WORK)
                             .is_err()
@@ -203,88 +247,133 @@ impl<'a> SpanQuery<'a> {
                             return;
                         }
                         batch.find_postings(postings, &mut hits);
-                        let mut reader = PositionReader::new(postings, budget);
-                        for (&probe, &index) in hits
+                        let pairs = hits
                             .get_probe_indexes()
                             .iter()
-                            .zip(hits.get_posting_indexes())
-                        {
-                            let row_index = batch.indexes[probe as usize] as usize;
-                            if !spans[row_index].is_empty() {
-                                read_positions(
-                                    &mut reader.seek_posting(index as usize),
-                                    |position| {
-                                        let span_index = first_spans[row_index]
-                                            + find_span(&spans[row_index], position);
-                                        list.push((span_index as u64) << 32 | u64::from(position));
-                                    },
-                                );
+                            .zip(hits.get_posting_indexes());
+                        let pairs = pairs.map(|(&probe, &index)| {
+                            (batch.indexes[probe as usize] as usize, index as usize)
+                        });
+                        if let Some(spans) = spans.filter(|_| !reads_positions) {
+                            (pairs.clone())
+                                .for_each(|(_, index)| prefetch_element(&spans.starts, index));
+                            (pairs.clone()).for_each(|(_, index)| {
+                                prefetch_element(&spans.class_indexes, spans.starts[index] as usize)
+                            });
+                            for (row_index, index) in pairs {
+                                for &class_index in spans.get_class_indexes(index) {
+                                    let class = spans.classes[class_index as usize];
+                                    add_occurrence(
+                                        row_index,
+                                        class.child_index,
+                                        class.norm,
+                                        class.frequency,
+                                    );
+                                }
+                            }
+                            continue;
+                        }
+                        let mut reader = PositionReader::new(postings, budget);
+                        (pairs.clone()).for_each(|(_, index)| reader.prefetch_posting(index));
+                        for (row_index, index) in pairs {
+                            let cells =
+                                &span_cells[span_starts[row_index]..span_starts[row_index + 1]];
+                            if !cells.is_empty() {
+                                read_positions(&mut reader.seek_posting(index), |position| {
+                                    let span = find_span(cells, position);
+                                    add_occurrence(
+                                        row_index,
+                                        span.child_index,
+                                        span.norm,
+                                        if is_phrase { position } else { 1 },
+                                    );
+                                });
                             }
                         }
                     }
                 }
             });
-        occurrences.iter_mut().for_each(|list| list.sort_unstable());
-        let is_same_span = |left: &Occurrence, right: &Occurrence| left >> 32 == right >> 32;
-        let minimum_match_count = match self.scoring {
-            SpanScoring::Terms {
-                minimum_match_count,
-            } => minimum_match_count.max(1),
-            SpanScoring::Blended { .. } => 1,
-            SpanScoring::Phrase { slop } => {
-                if slop > 0 {
-                    occurrences.iter_mut().for_each(Vec::dedup);
-                }
-                let weight = self.weights.iter().copied().map(f64::from).sum::<f64>() as f32;
-                for first in occurrences
-                    .first()
-                    .into_iter()
-                    .flat_map(|list| list.chunk_by(is_same_span))
-                {
-                    let span_index = first[0] >> 32;
-                    let mut cursors =
-                        Vec::from_iter(self.slots.iter().zip(&occurrences).map(|(slot, list)| {
-                            let [start, end] = [span_index, span_index + 1].map(|index| {
-                                list.partition_point(|occurrence| occurrence >> 32 < index)
-                            });
-                            SlotCursor {
-                                slot,
-                                occurrences: &list[start..end],
-                            }
-                        }));
-                    let frequency = match slop {
-                        0 => count_exact_matches(&mut cursors) as f32,
-                        _ => compute_frequency(&mut cursors, slop.into(), budget),
-                    };
-                    if frequency > 0.0 {
-                        let (row_index, span) = all_spans[span_index as usize];
-                        visit(
-                            row_index,
-                            span.child_index,
-                            bm25.compute_fractional_score(weight, frequency, span.norm),
-                        );
-                    }
-                }
-                return;
-            }
-        };
-        let mut sums = vec![(0.0, 0); all_spans.len()];
-        for (list, &weight) in occurrences.iter().zip(&self.weights) {
-            for run in list.chunk_by(is_same_span) {
-                let span_index = (run[0] >> 32) as usize;
-                let score = bm25.compute_score_from_norm(
-                    weight,
-                    run.len() as u32,
-                    all_spans[span_index].1.norm,
+        lists.iter_mut().for_each(|list| list.sort_unstable());
+        BatchOccurrences { lists, norms }
+    }
+
+    /// Returns the score of each child of `row_ids`, or [`NO_MATCH`]. `child_starts` has the number of earlier children
+    /// for each row, and once more at the end. The result is arbitrary once the search is cancelled.
+    pub fn compute_scores(
+        &self,
+        row_ids: &[RowId],
+        child_starts: &[u32],
+        read_versions: impl FnOnce(&[RowId]) -> Vec<Version>,
+    ) -> Vec<f32> {
+        let addresses = self.union.locate_rows(row_ids, read_versions);
+        let occurrences = self.list_occurrences(row_ids, child_starts, &addresses);
+        match self.scoring {
+            SpanScoring::Phrase { slop } => self.score_phrases(occurrences, slop),
+            _ => self.score_terms(&occurrences),
+        }
+    }
+
+    fn score_terms(&self, BatchOccurrences { lists, norms }: &BatchOccurrences) -> Vec<f32> {
+        let bm25 = &self.union.searcher.bm25;
+        let minimum_match_count = self.get_minimum_match_count().unwrap_or(1);
+        let mut scores = vec![NO_MATCH; norms.len()];
+        let mut sums = vec![(0.0, 0); norms.len()];
+        for (list, &weight) in lists.iter().zip(&self.weights) {
+            for run in list.chunk_by(is_same_child) {
+                let child = (run[0] >> 32) as usize;
+                let frequency = run.iter().map(|&occurrence| occurrence as u32).sum();
+                let (sum, match_count) = &mut sums[child];
+                *sum += f64::from(bm25.compute_score_from_norm(weight, frequency, norms[child]));
+                *match_count += 1;
+                scores[child] = std::hint::select_unpredictable(
+                    *match_count >= minimum_match_count,
+                    *sum as f32,
+                    NO_MATCH,
                 );
-                sums[span_index].0 += f64::from(score);
-                sums[span_index].1 += 1;
             }
         }
-        for ((row_index, span), (sum, match_count)) in all_spans.into_iter().zip(sums) {
-            if match_count >= minimum_match_count {
-                visit(row_index, span.child_index, sum as f32);
+        scores
+    }
+
+    fn score_phrases(
+        &self,
+        BatchOccurrences { mut lists, norms }: BatchOccurrences,
+        slop: u32,
+    ) -> Vec<f32> {
+        let TextSearcher { budget, bm25, .. } = &self.union.searcher;
+        if slop > 0 {
+            lists.iter_mut().for_each(Vec::dedup);
+        }
+        let weight = self.weights.iter().copied().map(f64::from).sum::<f64>() as f32;
+        let mut scores = vec![NO_MATCH; norms.len()];
+        let mut runs = Vec::from_iter(
+            lists
+                .iter()
+                .map(|list| list.chunk_by(is_same_child).peekable()),
+        );
+        let mut cursors = Vec::new();
+        for first in lists
+            .first()
+            .into_iter()
+            .flat_map(|list| list.chunk_by(is_same_child))
+        {
+            let child = first[0] >> 32;
+            cursors.clear();
+            cursors.extend(self.slots.iter().zip(&mut runs).map_while(|(slot, runs)| {
+                while runs.next_if(|run| run[0] >> 32 < child).is_some() {}
+                let occurrences = runs.next_if(|run| run[0] >> 32 == child)?;
+                Some(SlotCursor { slot, occurrences })
+            }));
+            let frequency = match slop {
+                _ if cursors.len() < self.slots.len() => 0.0,
+                0 => count_exact_matches(&mut cursors) as f32,
+                _ => compute_frequency(&mut cursors, slop.into(), budget),
+            };
+            if frequency > 0.0 {
+                scores[child as usize] =
+                    bm25.compute_fractional_score(weight, frequency, norms[child as usize]);
             }
         }
+        scores
     }
 }

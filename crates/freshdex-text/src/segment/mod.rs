@@ -11,6 +11,7 @@ mod live_counts;
 mod removal_log;
 mod renumbering;
 mod row_map;
+mod span_postings;
 mod stored_bitmaps;
 mod summary;
 mod term_ranges;
@@ -29,6 +30,8 @@ pub use lengths::TokenCounter;
 use live_counts::LiveCounts;
 use removal_log::RemovalLog;
 pub(crate) use row_map::{RowGroup, RowMap};
+use span_postings::StoredSpanPostings;
+pub(crate) use span_postings::{SpanClass, SpanPostings};
 use stored_bitmaps::StoredBitmaps;
 pub(crate) use stored_bitmaps::{BitmapKey, MatchBitmap};
 use summary::EntrySummary;
@@ -58,6 +61,7 @@ pub struct TextSegment {
     live_counts: OnceLock<LiveCounts>,
     pub(crate) vocabulary_link: VocabularyLink,
     pub(crate) stored_bitmaps: StoredBitmaps,
+    pub(crate) span_postings: StoredSpanPostings,
     verifier: BlockVerifier,
 }
 
@@ -96,6 +100,7 @@ impl TextSegment {
             live_counts: OnceLock::new(),
             vocabulary_link: VocabularyLink::default(),
             stored_bitmaps: StoredBitmaps::default(),
+            span_postings: StoredSpanPostings::default(),
             verifier: BlockVerifier::default(),
         })
     }
