@@ -2,7 +2,8 @@
 """Measures what many nodes or many indexes cost at a fixed, small load.
 
 It starts a store and the nodes on this machine. `nodes` sends bulks that patch 20 random rows of one index. `indexes`
-writes single rows to Zipf-distributed indexes, creates further indexes, and kills a node. A run prints a JSON line.
+writes single rows to Zipf-distributed indexes, creates further indexes, and kills a node. `kills` measures the idle
+nodes, and runs `freshdex check` while it kills the coordinator and nine others. A run prints a JSON line.
 """
 
 import argparse
@@ -31,6 +32,7 @@ from measure_pauses import (
 )
 
 CREATION_CONCURRENCY = 64
+KILL_COUNT = 10
 MAPPINGS = {"properties": {"price": {"type": "integer"}, "brand": {"type": "keyword"}, "title": {"type": "text"}}}
 
 
@@ -85,6 +87,25 @@ async def measure_nodes(cluster: Cluster, options: argparse.Namespace) -> Json:
         "cpu_micros_per_row": round(busy["cores"] * 1e6 / options.rate / 20),
         "writes": summarize_calls(cluster.writes, start_time),
     }
+
+
+async def measure_kills(cluster: Cluster, options: argparse.Namespace) -> Json:
+    await asyncio.sleep(5)
+    idle = await measure_rates(cluster, options.seconds)
+    coordinator, _, _ = await cluster.find_roles()
+    gateways = [node for node in cluster.nodes if node is not coordinator][:4]
+    urls = ",".join(f"http://127.0.0.1:{node.port}" for node in gateways)
+    checker = cluster.start_process("check", ["check", f"--url={urls}", f"--duration={round(options.seconds * 2)}s"])
+    await asyncio.sleep(options.seconds)
+    status = json.loads((await gateways[0].send_request("GET", "/_freshdex/shards"))[1])
+    owners = {shard["owner"] for shard in status["shards"] if shard["index"] != "products"}
+    candidates = [node for node in cluster.nodes if node not in gateways]
+    candidates.sort(key=lambda node: (node.name != status["coordinator"], node.name not in owners))
+    for node in candidates[:KILL_COUNT]:
+        node.process.kill()
+    exit_status = await asyncio.to_thread(checker.wait)
+    summary = (cluster.directory / "check.log").read_text().splitlines()[-3:]
+    return {"idle": idle, "check_exit_status": exit_status, "check_summary": summary}
 
 
 async def create_indexes(cluster: Cluster, numbers: range, shard_count: int) -> None:
@@ -175,6 +196,7 @@ async def measure_indexes(cluster: Cluster, options: argparse.Namespace) -> Json
 
 SCENARIOS: dict[str, Callable[[Cluster, argparse.Namespace], Awaitable[Json]]] = {
     "nodes": measure_nodes,
+    "kills": measure_kills,
     "indexes": measure_indexes,
 }
 

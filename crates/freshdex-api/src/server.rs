@@ -150,12 +150,20 @@ async fn accept_connection(
 
 async fn adjust_thread_count(server: &Server) {
     let mut controller = ThreadCountController::new(server.workers.len());
+    let mut interval = SAMPLE_INTERVAL;
     loop {
         let start_time = Instant::now();
-        sleep(SAMPLE_INTERVAL).await;
+        sleep(interval).await;
         let busy_time = Duration::from_nanos(server.busy_nanos.swap(0, Relaxed));
         let thread_count = controller.record_load(busy_time.div_duration_f64(start_time.elapsed()));
         server.active_thread_count.store(thread_count, Relaxed);
+        // These wake-ups would be an eighth of an idle node's CPU time.
+        interval = SAMPLE_INTERVAL
+            * if busy_time.is_zero() && thread_count == 1 {
+                5
+            } else {
+                1
+            };
     }
 }
 

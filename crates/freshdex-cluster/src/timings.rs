@@ -7,6 +7,7 @@ pub(crate) const CLOCK_RATE_MARGIN: f64 = 1.05;
 
 pub(crate) struct Timings {
     pub heartbeat_interval: Duration,
+    pub heartbeat_timeout: Duration,
     pub broadcast_interval: Duration,
     pub ping_interval: Duration,
     pub path_timeout: Duration,
@@ -38,6 +39,7 @@ pub(crate) struct Timings {
 
 pub(crate) const TIMINGS: Timings = Timings {
     heartbeat_interval: Duration::from_millis(100),
+    heartbeat_timeout: Duration::from_millis(120),
     broadcast_interval: Duration::from_millis(80),
     ping_interval: Duration::from_millis(100),
     path_timeout: Duration::from_millis(400),
@@ -98,12 +100,18 @@ impl Timings {
         let heartbeat = self.heartbeat_interval.as_millis();
         let timeout = self.member_timeout.as_millis();
         let restart_timeout = self.restart_timeout.as_millis();
+        let heartbeat_timeout = self.heartbeat_timeout.as_millis();
         assert!(
-            2 * heartbeat < restart_timeout && restart_timeout < timeout,
+            heartbeat < heartbeat_timeout,
+            "a member of a large cluster must wait for the next heartbeat"
+        );
+        assert!(
+            2 * heartbeat_timeout < restart_timeout && restart_timeout < timeout,
             "one late report must not give a member's name away"
         );
         assert!(
-            3 * self.broadcast_interval.as_millis() < self.coordinator_silence_limit.as_millis(),
+            self.broadcast_interval.as_millis() < heartbeat
+                && 3 * heartbeat_timeout < self.coordinator_silence_limit.as_millis(),
             "two late publications must not look like a broken link"
         );
         assert!(
@@ -119,7 +127,10 @@ impl Timings {
             "at half load, the backlog of a failover must drain before it is shed"
         );
         let max_lag = self.max_replica_lag.as_millis();
-        assert!(2 * heartbeat < max_lag, "an idle standby must stay in sync");
+        assert!(
+            2 * heartbeat_timeout < max_lag,
+            "an idle standby must stay in sync"
+        );
         assert!(
             max_lag + timeout < self.snapshot_retention.as_millis(),
             "a snapshot must outlast a stall that removes no node"
@@ -170,7 +181,7 @@ impl Timings {
             "a median round trip needs 8 pings"
         );
         assert!(
-            2 * self.heartbeat_interval.as_millis() < evidence_gap,
+            2 * self.heartbeat_timeout.as_millis() < evidence_gap,
             "one good report must not clear a suspect"
         );
         assert!(

@@ -113,7 +113,7 @@ impl StatusRequestSet {
         for (shard_id, status_requests) in self.0 {
             let key = ShardKey { index_id, shard_id };
             if let Some(owner) = context.state.find_owner(key) {
-                context.check_path(owner);
+                context.check_overdue_path(owner);
             }
             context.send_to_owner(
                 key,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use freshdex_runtime::Time;
+
 use super::lease::{MAX_SIZE_WITHOUT_MAJORITY, is_quorum};
 use crate::catalog::{ClusterState, DurableState, NodeId};
 use crate::rpc::Context;
@@ -9,6 +11,42 @@ use crate::timings::TIMINGS;
 
 /// A node leaves a vacant lease to each more suitable kind of node for this long, and to all others after it resigns.
 pub(super) const CANDIDACY_DELAY: Duration = TIMINGS.candidacy_delay;
+
+/// Among more nodes, only the voters and a few others take part in an election at any time. Otherwise each delay of a
+/// coordinator would cause connections and pings in the square of the nodes, which delay it further.
+pub(super) const MAX_CONTENDER_COUNT: usize = 16;
+
+/// The other nodes leave the election to the voters for this long, and then draw for each round whether they take part.
+const FIRST_ROUND_DELAY: Duration = Duration::from_secs(1);
+const ROUND_DURATION: Duration = Duration::from_secs(2);
+
+/// The mean number of nodes in the first round. Each round adds one, so that a small minority is chosen in the end.
+const INITIAL_CONTENDER_COUNT: u64 = 3;
+
+/// Chooses when a node that is not a voter takes part in an election among many nodes.
+#[derive(Default)]
+pub(super) struct ElectionRound {
+    end_time: Time,
+    is_chosen: bool,
+}
+
+impl ElectionRound {
+    /// Returns for how long this node has taken part in the current round, if it does.
+    pub(super) fn poll_round(
+        &mut self,
+        context: &Context,
+        suspicion_duration: Duration,
+        node_count: usize,
+    ) -> Option<Duration> {
+        let duration = suspicion_duration.checked_sub(FIRST_ROUND_DELAY)?;
+        if context.now >= self.end_time {
+            self.end_time = context.now + ROUND_DURATION;
+            let count = INITIAL_CONTENDER_COUNT + duration.div_duration_f64(ROUND_DURATION) as u64;
+            self.is_chosen = context.runtime.generate_random() % (node_count as u64) < count;
+        }
+        (self.is_chosen).then(|| ROUND_DURATION - (self.end_time - context.now))
+    }
+}
 
 /// Returns whether `reachable_ids`, which include this node, are a quorum for a claim of `durable`'s record.
 pub(super) fn has_claim_quorum(

@@ -11,7 +11,9 @@ use std::time::Duration;
 use freshdex_core::Result;
 use freshdex_runtime::{TaskHandle, Time};
 
-use super::candidacy::{CANDIDACY_DELAY, get_candidacy_delay, has_claim_quorum};
+use super::candidacy::{
+    CANDIDACY_DELAY, ElectionRound, MAX_CONTENDER_COUNT, get_candidacy_delay, has_claim_quorum,
+};
 use super::challenge::{CHALLENGE_DELAY, Challenge, ChallengeExchange};
 use super::lease::{LEASE_DURATION, LeaseObserver, LeaseParameters, PROBE_INTERVAL};
 use super::losses::Losses;
@@ -50,12 +52,22 @@ pub(super) struct Election {
     pub has_awaited_pongs: bool,
 }
 
+/// How a node takes part in an election.
+#[derive(Clone, Copy)]
+struct Contention {
+    /// It would take part among any number of nodes.
+    is_selected: bool,
+    /// It has pinged its peers for long enough to conclude that it has no quorum.
+    knows_reachable_peers: bool,
+}
+
 /// Holds the [`Coordinator`] while this node is one.
 pub(crate) struct Candidate {
     host: Arc<CoordinatorHost>,
     coordinator: Option<Coordinator>,
     observer: LeaseObserver,
     registry: Registry,
+    round: ElectionRound,
     challenges: ChallengeExchange,
     losses: Losses,
     /// What this node has read since the last heartbeat; the inner `None` means that the cluster is new.
@@ -89,6 +101,7 @@ impl Candidate {
             observer: LeaseObserver::new(context.lease_now, process_ids.collect())
                 .with_key_write_interval(host.control_store.get_key_write_interval()),
             registry: Registry::new(host.clone()),
+            round: ElectionRound::default(),
             challenges: ChallengeExchange::default(),
             losses: Losses::default(),
             stored: None,
@@ -134,14 +147,15 @@ impl Candidate {
         }
     }
 
+    /// Returns the grant to send.
     pub(crate) fn receive_heartbeat(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         from: NodeId,
         heartbeat: &LeaseHeartbeat,
-    ) {
+    ) -> Option<Grant> {
         if heartbeat.term < context.state.term {
-            return;
+            return None;
         }
         self.observe_term(context, heartbeat.term);
         // A node that has missed the state of a new term reads it from the store.
@@ -152,17 +166,21 @@ impl Candidate {
             *self.host.state_error.write() = None;
         }
         self.is_voter = heartbeat.is_voter;
-        if self
-            .observer
-            .grant_heartbeat(context.lease_now, heartbeat.version)
-        {
-            let grant = Grant {
-                heartbeat_send_time: heartbeat.send_time,
-                probed_version: self.observer.get_version(),
-                probe_count: self.observer.get_probe_count(),
-            };
-            context.send_directly(from, CoordinationMessage::Grant(grant));
-        }
+        let is_granted = (self.observer).grant_heartbeat(context.lease_now, heartbeat.version);
+        is_granted.then(|| Grant {
+            heartbeat_send_time: heartbeat.send_time,
+            probed_version: self.observer.get_version(),
+            probe_count: self.observer.get_probe_count(),
+        })
+    }
+
+    /// Returns until when this node only waits for the next heartbeat.
+    pub(crate) fn find_idle_deadline(&self, context: &Context) -> Option<Time> {
+        Some(self.suspicion_time).filter(|time| {
+            context.now < *time
+                && self.coordinator.is_none()
+                && !self.observer.is_renewal_overdue(context.lease_now)
+        })
     }
 
     pub(crate) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
@@ -253,8 +271,11 @@ impl Candidate {
         }
         let is_suspected = context.now >= self.suspicion_time;
         if is_suspected {
-            self.ping_peers(context);
-            self.poll_claim(context, is_draining);
+            let contention = self.poll_contention(context);
+            self.ping_peers(context, contention.is_some());
+            if let Some(contention) = contention {
+                self.poll_claim(context, is_draining, contention);
+            }
             self.poll_read(context);
         }
         self.poll_probe(context, is_suspected);
@@ -350,11 +371,34 @@ impl Candidate {
         }
     }
 
-    fn ping_peers(&mut self, context: &mut Context) {
+    /// Returns `None` while this node leaves the election to others.
+    fn poll_contention(&mut self, context: &Context) -> Option<Contention> {
+        let node_count = self.registry.estimate_node_count(context);
+        let stored = self.stored.as_ref().and_then(Option::as_ref);
+        let is_voter = self.is_voter
+            || stored
+                .is_some_and(|durable| self.observer.is_voter(&(&durable.record.value).into()));
+        let duration = match is_voter || node_count <= MAX_CONTENDER_COUNT {
+            true => Duration::MAX,
+            false => {
+                let suspicion_duration =
+                    context.get_elapsed(self.suspicion_time.max(self.start_time));
+                (self.round).poll_round(context, suspicion_duration, node_count)?
+            }
+        };
+        Some(Contention {
+            is_selected: is_voter || node_count > MAX_CONTENDER_COUNT,
+            knows_reachable_peers: duration >= 2 * LEASE_DURATION,
+        })
+    }
+
+    fn ping_peers(&mut self, context: &mut Context, is_contender: bool) {
         if context.now >= self.next_ping_time {
             self.next_ping_time = context.now + POLL_INTERVAL;
             for node_id in self.registry.list_peers(context) {
-                context.send_directly(node_id, CoordinationMessage::ElectionPing);
+                if is_contender || node_id == context.state.coordinator {
+                    context.send_directly(node_id, CoordinationMessage::ElectionPing);
+                }
             }
         }
     }
@@ -385,7 +429,7 @@ impl Candidate {
         }
     }
 
-    fn poll_claim(&mut self, context: &mut Context, is_draining: bool) {
+    fn poll_claim(&mut self, context: &mut Context, is_draining: bool, contention: Contention) {
         let Some(stored) = &self.stored else { return };
         self.pong_times
             .retain(|_, time| context.get_elapsed(*time) < LEASE_DURATION);
@@ -405,7 +449,8 @@ impl Candidate {
                 && !reachable_ids.contains(&record.holder.id);
             let is_overdue = self.observer.is_renewal_overdue(context.lease_now);
             if is_disconnected || (!has_quorum && is_overdue) {
-                self.registry.discover_peers(context);
+                self.registry
+                    .discover_peers(context, contention.is_selected);
             }
             if is_disconnected && !is_overdue && !is_draining && reachable_ids.len() > 1 {
                 let challenge = Challenge {
@@ -433,7 +478,8 @@ impl Candidate {
                 .filter(|id| !state.members.contains_key(id));
             let is_eligible = is_member || outsiders.count() > state.members.len();
             if !(has_quorum && is_eligible)
-                && self.observer.get_probe_count() < MINORITY_PROBE_COUNT
+                && (self.observer.get_probe_count() < MINORITY_PROBE_COUNT
+                    || !contention.knows_reachable_peers)
             {
                 return;
             }

@@ -332,8 +332,10 @@ impl Coordinator {
             if exclusions.exclude_node(now, key, placement.epoch, owner) {
                 let node = self.state.members.get(&owner).map(|member| &member.name);
                 let failure = shard.failures.get(&owner);
-                let reason =
-                    failure.map_or("its uploads or its cache disk are stalled", String::as_str);
+                let reason = failure.map_or(
+                    "its flushes, uploads or disk writes are far slower than a peer's",
+                    String::as_str,
+                );
                 tracing::warn!(shard = ?key, node, reason, "owner is blocked; trying another node");
             }
             for &node_id in shard.failures.keys() {

@@ -1,15 +1,20 @@
 //! A member's side of the exchange with the coordinator: reports out, publications in.
+//!
+//! A member of a large cluster gets one periodic message, with the lease's heartbeat and the publication, and answers
+//! with its grant and its report. While it serves no read, that is the only report of its standbys' progress.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshdex_runtime::Time;
 
 use super::health::sensor::HealthSensor;
 use super::index_publications::IndexEntries;
-use super::message::Timing;
+use super::message::{Grant, Timing};
 use super::subscriber::{RoutingUpdate, Subscriber};
 use super::{CoordinationMessage, CoordinatorHost, NodeCondition, Publication, Report};
+use crate::catalog::NodeId;
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::pacer::Pacer;
 use crate::replica::ReplicaSet;
@@ -17,6 +22,9 @@ use crate::rpc::Context;
 use crate::timings::TIMINGS;
 
 const COORDINATOR_SILENCE_LIMIT: Duration = TIMINGS.coordinator_silence_limit;
+
+/// After a read, the routes need the progress of this node's standbys for this long.
+const READ_RETENTION: Duration = Duration::from_secs(5);
 
 pub(crate) struct Heartbeat {
     host: Arc<CoordinatorHost>,
@@ -29,6 +37,9 @@ pub(crate) struct Heartbeat {
     last_statistics_time: Time,
     last_publication_time: Time,
     sensor: HealthSensor,
+    /// The sender of the last heartbeat of a large cluster since the last poll, and the grant for it.
+    pending_reply: Option<(NodeId, Option<Grant>)>,
+    read_expiry_time: Time,
 }
 
 impl Heartbeat {
@@ -43,6 +54,21 @@ impl Heartbeat {
             last_statistics_time: Time::ZERO,
             last_publication_time: Time::ZERO,
             sensor: HealthSensor::default(),
+            pending_reply: None,
+            read_expiry_time: Time::ZERO,
+        }
+    }
+
+    pub(crate) fn receive_member_heartbeat(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        grant: Option<Grant>,
+        requests_pings: bool,
+    ) {
+        self.pending_reply = Some((from, grant));
+        if requests_pings {
+            self.sensor.request_pings(now);
         }
     }
 
@@ -64,9 +90,19 @@ impl Heartbeat {
     pub(crate) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
         self.subscriber.poll_request(context);
         self.sensor.poll_loss_probes(context);
-        let mut report_time = context
-            .report_time
-            .max(self.report_pacer.get_earliest_time());
+        self.poll_report(context, replicas);
+        if let Some((node_id, Some(grant))) = self.pending_reply.take() {
+            context.send_directly(node_id, CoordinationMessage::Grant(grant));
+        }
+    }
+
+    fn poll_report(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
+        let is_reply = (self.pending_reply.as_ref())
+            .is_some_and(|(node_id, _)| *node_id == context.state.coordinator);
+        let mut report_time = match is_reply {
+            true => context.now,
+            false => (context.report_time).max(self.report_pacer.get_earliest_time()),
+        };
         // A node that has joined again after a pause must not make the cluster green while it refuses writes.
         let (paused_revision, refusal_end_time) = self.refusal_period;
         if report_time < refusal_end_time
@@ -78,7 +114,19 @@ impl Heartbeat {
         if context.state.revision == 0 || !context.poll_deadline(report_time) {
             return;
         }
-        let has_statistics = context.get_elapsed(self.last_statistics_time) >= HEARTBEAT_INTERVAL;
+        let interval = match context.is_large_cluster() {
+            true => TIMINGS.heartbeat_timeout,
+            false => HEARTBEAT_INTERVAL,
+        };
+        let has_statistics = is_reply || context.get_elapsed(self.last_statistics_time) >= interval;
+        if has_statistics {
+            if replicas.host.has_served_read.swap(false, Relaxed) {
+                self.read_expiry_time = context.now + READ_RETENTION;
+            }
+            context.defers_standby_reports = is_reply
+                && context.now >= self.read_expiry_time
+                && context.config.standby_wait.is_zero();
+        }
         let observation = has_statistics.then(|| {
             self.last_statistics_time = context.now;
             let health = self.subscriber.get_health();
@@ -90,7 +138,7 @@ impl Heartbeat {
         self.report_count += 1;
         self.report_pacer
             .record_message(context.now, context.get_progress_interval());
-        context.report_time = context.now + HEARTBEAT_INTERVAL;
+        context.report_time = context.now + interval;
         let mut results = Vec::new();
         let report = Report {
             member: context.endpoint.member.clone(),
@@ -117,6 +165,14 @@ impl Heartbeat {
                 CoordinationMessage::SlowWriterReport(report)
             }
             _ => CoordinationMessage::Report(report),
+        };
+        let message = match self.pending_reply.take_if(|_| is_reply) {
+            Some((_, grant)) => CoordinationMessage::HeartbeatReply {
+                grant,
+                defers_standby_reports: context.defers_standby_reports,
+                report: Box::new(message),
+            },
+            None => message,
         };
         context.send_directly(context.state.coordinator, message);
     }

@@ -79,6 +79,20 @@ pub(crate) enum CoordinationMessage {
     /// From cluster version 4.
     #[strum(serialize = "State")]
     StateDelta(Arc<StateDelta>),
+    /// The periodic message to each member of a large cluster.
+    #[strum(serialize = "Publication")]
+    MemberHeartbeat {
+        heartbeat: MemberHeartbeat,
+        publication: Box<CoordinationMessage>,
+    },
+    /// Answers a [`Self::MemberHeartbeat`].
+    #[strum(serialize = "Report")]
+    HeartbeatReply {
+        grant: Option<Grant>,
+        /// Until its next reply, the node reports the progress of its standbys only with heartbeats.
+        defers_standby_reports: bool,
+        report: Box<CoordinationMessage>,
+    },
 }
 
 impl Notification for CoordinationMessage {
@@ -182,6 +196,13 @@ pub(crate) struct LeaseHeartbeat {
     pub send_time: Time,
     /// The receiver probes the store while the record is not renewed.
     pub is_voter: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MemberHeartbeat {
+    pub lease: LeaseHeartbeat,
+    /// The health model needs the receiver's round trips to its successors.
+    pub requests_pings: bool,
 }
 
 /// The promise not to claim the lease for one lease duration.

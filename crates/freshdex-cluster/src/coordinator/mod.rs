@@ -107,6 +107,8 @@ pub(crate) struct Coordinator {
     health: HealthModel,
     exclusions: Exclusions,
     slow_standbys: SlowStandbys,
+    /// The nodes that report the progress of their standbys only with heartbeats.
+    deferring_nodes: BTreeSet<NodeId>,
     progress: BTreeMap<IndexId, IndexProgress>,
     /// The indexes whose publication does not reflect every report, or can change without one.
     outdated_index_ids: BTreeSet<IndexId>,
@@ -203,6 +205,7 @@ impl Coordinator {
             health: HealthModel::new(context.now, last_publication.health.clone()),
             exclusions: Exclusions::default(),
             slow_standbys: SlowStandbys::default(),
+            deferring_nodes: BTreeSet::new(),
             succession_deadline: None,
             membership,
             progress: state
@@ -282,6 +285,14 @@ impl Coordinator {
         let progress = self.progress.get(&index_id);
         let read_timestamp = progress.map(|progress| progress.publication.read_timestamp);
         (self.result_relay).add_commit((index_id, timestamp, gateway), results, read_timestamp);
+    }
+
+    pub(crate) fn record_report_policy(&mut self, from: NodeId, defers_standby_reports: bool) {
+        if !defers_standby_reports {
+            self.deferring_nodes.remove(&from);
+        } else if self.deferring_nodes.insert(from) {
+            (self.deferring_nodes).retain(|node_id| self.state.members.contains_key(node_id));
+        }
     }
 
     pub(crate) fn receive_report(&mut self, context: &mut Context, report: Report) {
@@ -409,8 +420,14 @@ impl Coordinator {
             |context, from, request| self.publisher.receive_request(context, from, request),
         );
         let lease_end = self.renewal.get_lease_end(context);
-        self.publisher
-            .poll_publisher(context, &self.state, &self.host.views, lease_end);
+        let heartbeats = self.take_member_heartbeats(context);
+        self.publisher.poll_publisher(
+            context,
+            &self.state,
+            &self.host.views,
+            lease_end,
+            heartbeats,
+        );
     }
 
     fn get_shard_condition(
@@ -581,6 +598,7 @@ impl Coordinator {
             cluster_version: durable.state.get_cluster_version(),
             standby_wait: context.config.standby_wait,
             report_interval: context.get_progress_interval(),
+            deferring_nodes: &self.deferring_nodes,
         };
         self.route_check_time = None;
         let mut idle_owners = BTreeSet::new();

@@ -55,6 +55,8 @@ pub(super) struct ProgressInput<'a> {
     pub standby_wait: Duration,
     /// The pacing of reports adds up to this much to a replica's apparent lag.
     pub report_interval: Duration,
+    /// Their standbys have had no recent read, and report only with heartbeats.
+    pub deferring_nodes: &'a BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -355,11 +357,15 @@ impl ShardProgress {
         } else {
             Timestamp::ZERO
         };
-        for replica in self.replicas.values_mut() {
+        for (node_id, replica) in &mut self.replicas {
+            let report_interval = match input.deferring_nodes.contains(node_id) {
+                true => TIMINGS.heartbeat_timeout,
+                false => input.report_interval,
+            };
             replica.is_trailing = replica.is_in_sync && replica.applied_through < served_through;
             replica.can_hold_reads = replica.is_trailing && replica.epoch == placement.epoch;
             replica.lag_expiry_time.take_if(|time| input.now >= *time);
-            if replica.is_trailing && get_lag(replica) >= MAX_ROUTED_LAG + input.report_interval {
+            if replica.is_trailing && get_lag(replica) >= MAX_ROUTED_LAG + report_interval {
                 replica.lag_expiry_time = Some(input.now + LAG_RETENTION);
             }
         }

@@ -2,7 +2,7 @@
 //! once, and again when the request is confirmed.
 //!
 //! In a [large cluster](Context::is_large_cluster), progress goes at once only to the nodes that wait for it. The others
-//! get it with the periodic broadcast.
+//! get it with the lease's next heartbeat.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use freshdex_runtime::Time;
 
 use super::health::HealthSummary;
 use super::index_publications::{DeltaDetails, IndexEntries, PublicationLog};
-use super::message::{PublicationId, Timing, ViewRequest};
+use super::message::{MemberHeartbeat, PublicationId, Timing, ViewRequest};
 use super::schedule::{ClockSample, Validity};
 use super::view::{IndexRoutes, Routing, RoutingRevision, RoutingTable, Views};
 use super::{CoordinationMessage, Publication, Report};
@@ -24,7 +24,7 @@ use crate::catalog::{ClusterState, IndexPublication, NodeId};
 use crate::rpc::Context;
 use crate::timings::TIMINGS;
 
-/// The longest time between two publications to every member.
+/// The longest time between two publications to every member of a small cluster.
 const BROADCAST_INTERVAL: Duration = TIMINGS.broadcast_interval;
 
 /// A message with more entries is assumed to arrive for this long, so that it is not repeated with every publication.
@@ -244,11 +244,13 @@ impl Publisher {
         state: &ClusterState,
         views: &Views,
         lease_end: Time,
+        mut heartbeats: BTreeMap<NodeId, MemberHeartbeat>,
     ) {
         // The poll's own time may precede a pause of the process, and a query of this node after it.
         let has_lease = context.runtime.get_lease_time() < lease_end;
-        let is_broadcast =
-            context.now >= self.next_broadcast_time || (has_lease && !self.is_scheduled);
+        let is_broadcast = !heartbeats.is_empty()
+            || context.now >= self.next_broadcast_time
+            || (has_lease && !self.is_scheduled);
         if !is_broadcast && !self.has_waiting_receiver {
             return;
         }
@@ -259,7 +261,11 @@ impl Publisher {
             views.set_coordinator(true);
         }
         if is_broadcast {
-            self.next_broadcast_time = context.now + BROADCAST_INTERVAL;
+            self.next_broadcast_time = context.now
+                + match context.is_large_cluster() {
+                    true => TIMINGS.heartbeat_timeout,
+                    false => BROADCAST_INTERVAL,
+                };
             self.update_receivers(state);
         }
         self.has_waiting_receiver = false;
@@ -315,6 +321,13 @@ impl Publisher {
                         routing: needs_routing.then(|| Arc::clone(&routing_table)),
                         timing,
                     },
+                };
+                let message = match heartbeats.remove(&node_id) {
+                    Some(heartbeat) => CoordinationMessage::MemberHeartbeat {
+                        heartbeat,
+                        publication: Box::new(message),
+                    },
+                    None => message,
                 };
                 context.send_directly(node_id, message);
             } else if is_waiting {

@@ -16,6 +16,7 @@ use freshdex_wal::envelope::Record;
 use futures::future::join_all;
 
 use super::CoordinatorHost;
+use super::candidacy::MAX_CONTENDER_COUNT;
 use super::health::sensor::{PROBE_CONTENT, get_probe_path};
 use super::store_task::StoreTask;
 use crate::catalog::{LEASE_PATH, NodeDescriptor, NodeId, StoredNode, get_cluster_directory};
@@ -46,7 +47,10 @@ pub(super) struct Registry {
     lookups: BTreeMap<NodeId, Lookup>,
     registration: Option<StoreTask<()>>,
     next_registration_time: Time,
-    discovery: Option<StoreTask<Vec<NodeDescriptor>>>,
+    /// Returns the number of unknown registrations, and those that it has read.
+    discovery: Option<StoreTask<(usize, Vec<NodeDescriptor>)>>,
+    /// The most processes that a discovery has found, until this one becomes a member.
+    max_process_count: usize,
     next_discovery_time: Time,
     /// Registered processes that the state does not name.
     discovered: Vec<NodeDescriptor>,
@@ -87,6 +91,7 @@ impl Registry {
             registration: None,
             next_registration_time: Time::ZERO,
             discovery: None,
+            max_process_count: 0,
             next_discovery_time: Time::ZERO,
             discovered: Vec::new(),
             deletion: None,
@@ -126,6 +131,9 @@ impl Registry {
 
     pub(super) fn observe_state(&mut self, context: &Context) {
         self.discovered.clear();
+        if context.state.members.contains_key(&context.node_id) {
+            self.max_process_count = 0;
+        }
         self.accept_peers(context, None);
     }
 
@@ -159,8 +167,14 @@ impl Registry {
             .collect()
     }
 
-    /// Looks for registered processes. After a restart of most nodes, only they can form a quorum.
-    pub(super) fn discover_peers(&mut self, context: &Context) {
+    /// Returns how many processes may take part in an election.
+    pub(super) fn estimate_node_count(&self, context: &Context) -> usize {
+        self.max_process_count.max(context.state.members.len())
+    }
+
+    /// Looks for registered processes. After a restart of most nodes, only they can form a quorum. Without `reads_many`,
+    /// it only counts them if they exceed [`MAX_CONTENDER_COUNT`].
+    pub(super) fn discover_peers(&mut self, context: &Context, reads_many: bool) {
         if self.discovery.is_some() || context.now < self.next_discovery_time {
             return;
         }
@@ -177,11 +191,17 @@ impl Registry {
             let store = &host.control_store;
             let mut objects = store.list_objects(&directory).await;
             objects.retain(|(path, _)| !known_paths.contains(path));
+            if !reads_many && objects.len() > MAX_CONTENDER_COUNT {
+                return (objects.len(), Vec::new());
+            }
             let reads = objects
                 .iter()
                 .map(|(path, _)| store.get_record::<StoredNode>(path));
             let records = join_all(reads).await.into_iter().flatten().flatten();
-            records.map(|record| record.value.into()).collect()
+            (
+                objects.len(),
+                records.map(|record| record.value.into()).collect(),
+            )
         }));
     }
 
@@ -209,7 +229,8 @@ impl Registry {
             self.next_registration_time = context.now + REGISTRATION_INTERVAL;
             self.registration = Some(self.write_registration(context, ()));
         }
-        if let Some(nodes) = StoreTask::take_result(&mut self.discovery) {
+        if let Some((unknown_count, nodes)) = StoreTask::take_result(&mut self.discovery) {
+            self.max_process_count = self.max_process_count.max(unknown_count);
             self.discovered.extend(nodes);
             let nodes: Vec<_> = context
                 .state

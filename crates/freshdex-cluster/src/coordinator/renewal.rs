@@ -1,6 +1,6 @@
 //! Keeps the coordinator's lease: renews the record, commits states with it, and exchanges heartbeats for grants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub(super) struct LeaseRenewal {
     reported_version: u64,
     clock_lead: Duration,
     next_heartbeat_time: Time,
+    /// In a large cluster, the members get their heartbeats with the publication of the same poll.
+    pub member_heartbeats: BTreeMap<NodeId, LeaseHeartbeat>,
     /// Only a new state is stored before it.
     min_renewal_time: Time,
     /// The store's limit per key admits no PUT of the record before it.
@@ -104,6 +106,7 @@ impl LeaseRenewal {
             reported_version: 0,
             clock_lead: MIN_CLOCK_LEAD,
             next_heartbeat_time: context.now,
+            member_heartbeats: BTreeMap::new(),
             min_renewal_time: Time::ZERO,
             // No grant of an earlier term may confirm a request.
             last_round: context.lease_now,
@@ -181,6 +184,16 @@ impl LeaseRenewal {
     /// `time` is a reading of the lease clock.
     pub(super) fn list_supporters_since(&self, time: Time) -> impl Iterator<Item = NodeId> {
         self.holder.list_supporters_since(time)
+    }
+
+    pub(super) fn is_grant_late(
+        &self,
+        context: &Context,
+        node_id: NodeId,
+        max_round_trip: Duration,
+    ) -> bool {
+        node_id != context.node_id
+            && (self.holder).is_grant_late(context.lease_now, node_id, max_round_trip)
     }
 
     /// Returns whether the last PUT of the record took about half a second or more.
@@ -351,32 +364,41 @@ impl LeaseRenewal {
             .collect();
         receivers.extend(self.holder.list_voter_candidates(context.lease_now));
         receivers.remove(&context.node_id);
-        self.send_heartbeat_round(context, &receivers, &next_voters);
+        for (node_id, heartbeat) in self.start_heartbeat_round(context, &receivers, &next_voters) {
+            if context.is_large_cluster() && state.members.contains_key(&node_id) {
+                self.member_heartbeats.insert(node_id, heartbeat);
+            } else {
+                context.send_directly(node_id, CoordinationMessage::LeaseHeartbeat(heartbeat));
+            }
+        }
     }
 
     /// Starts a round between the periodic heartbeats.
     pub(super) fn send_voter_heartbeats(&mut self, context: &mut Context) {
         let voters = self.holder.list_other_voters().collect();
-        self.send_heartbeat_round(context, &voters, &voters);
+        for (node_id, heartbeat) in self.start_heartbeat_round(context, &voters, &voters) {
+            context.send_directly(node_id, CoordinationMessage::LeaseHeartbeat(heartbeat));
+        }
     }
 
-    fn send_heartbeat_round(
+    fn start_heartbeat_round(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         receivers: &BTreeSet<NodeId>,
         voters: &BTreeSet<NodeId>,
-    ) {
+    ) -> Vec<(NodeId, LeaseHeartbeat)> {
         self.heartbeat_round = self.start_round(context);
         let record = &self.durable.record.value;
-        for &node_id in receivers {
+        let create_heartbeat = |&node_id| {
             let heartbeat = LeaseHeartbeat {
                 term: record.term,
                 version: record.version,
                 send_time: self.heartbeat_round,
                 is_voter: voters.contains(&node_id),
             };
-            context.send_directly(node_id, CoordinationMessage::LeaseHeartbeat(heartbeat));
-        }
+            (node_id, heartbeat)
+        };
+        receivers.iter().map(create_heartbeat).collect()
     }
 
     fn start_renewal(&mut self, context: &mut Context, membership: &Membership) {

@@ -1,13 +1,48 @@
 //! Feeds the health model from the members' reports, and logs its diagnoses.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use freshdex_runtime::Time;
 
 use super::Coordinator;
 use super::health::{HealthInput, HealthSummary};
+use super::message::MemberHeartbeat;
+use crate::catalog::NodeId;
 use crate::metrics::Counter;
-use crate::rpc::Context;
+use crate::rpc::{Context, OBSERVER_COUNT};
+
+/// Below the least round trip that is a symptom.
+const MAX_HEARTBEAT_ROUND_TRIP: Duration = Duration::from_millis(40);
 
 impl Coordinator {
+    /// The members of a large cluster ping each other only around one that answers its heartbeats late, or is unhealthy.
+    /// Those are its observers, itself, and the other observers of its successors, which it would find slow.
+    pub(super) fn take_member_heartbeats(
+        &mut self,
+        context: &Context,
+    ) -> BTreeMap<NodeId, MemberHeartbeat> {
+        let mut leases = std::mem::take(&mut self.renewal.member_heartbeats);
+        if leases.is_empty() {
+            return BTreeMap::new();
+        }
+        let members = self.state.members.keys();
+        let suspicions = Vec::from_iter(members.clone().map(|&node_id| {
+            self.health.get_summary().is_unhealthy(node_id)
+                || (self.renewal).is_grant_late(context, node_id, MAX_HEARTBEAT_ROUND_TRIP)
+        }));
+        let create_heartbeat = |(index, node_id): (usize, &NodeId)| {
+            let start = index + suspicions.len() * OBSERVER_COUNT - (OBSERVER_COUNT - 1);
+            let heartbeat = MemberHeartbeat {
+                lease: leases.remove(node_id)?,
+                requests_pings: (start..start + 2 * OBSERVER_COUNT)
+                    .any(|neighbor| suspicions[neighbor % suspicions.len()]),
+            };
+            Some((*node_id, heartbeat))
+        };
+        members.enumerate().filter_map(create_heartbeat).collect()
+    }
+
     pub(super) fn update_health(&mut self, context: &Context) {
         let mut input = HealthInput {
             returned_nodes: self.membership.take_returned_nodes(),

@@ -167,6 +167,10 @@ impl WriteDispatcher {
         }
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.indexes.is_empty() && self.held_requests.is_empty()
+    }
+
     pub(crate) fn notify_progress(&mut self) {
         self.has_progress = true;
     }

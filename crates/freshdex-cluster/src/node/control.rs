@@ -25,8 +25,8 @@ use crate::rpc::{Body, Context, NotificationKind};
 use crate::timings::TIMINGS;
 
 /// The longest time between two polls, and so the resolution of every timeout that does not use
-/// [`Context::poll_deadline`].
-const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// [`Context::poll_deadline`]. An idle member of a large cluster is polled only with the heartbeats.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A longer gap between two polls means that the process was paused.
 const PAUSE_THRESHOLD: Duration = TIMINGS.pause_threshold;
@@ -103,7 +103,7 @@ impl ControlLoop {
             }
             self.advance_time(runtime.get_time());
             events.drain(..).for_each(|event| self.handle_event(event));
-            self.context.wake_time = self.context.now + IDLE_POLL_INTERVAL;
+            self.context.wake_time = Time::MAX;
             loop {
                 while let Some((kind, body)) = self.context.local_messages.pop_front() {
                     let message = ControlMessage::decode_body(kind, body)
@@ -117,11 +117,20 @@ impl ControlLoop {
                     break;
                 }
             }
-            if self.context.wake_time < timer_deadline {
-                timer_deadline = self.context.wake_time;
+            let wake_time = self.context.wake_time.min(self.get_poll_deadline());
+            if wake_time < timer_deadline {
+                timer_deadline = wake_time;
                 timer = runtime.sleep(timer_deadline.saturating_sub(runtime.get_time()));
             }
         }
+    }
+
+    fn get_poll_deadline(&self) -> Time {
+        let is_idle =
+            self.context.is_large_cluster() && self.writes.is_idle() && self.replicas.is_idle();
+        (self.candidate.find_idle_deadline(&self.context))
+            .filter(|_| is_idle)
+            .unwrap_or(self.context.now + POLL_INTERVAL)
     }
 
     fn advance_time(&mut self, now: Time) {
@@ -323,7 +332,35 @@ impl ControlLoop {
                 self.heartbeat.subscriber.receive_confirmations(&requests);
             }
             CoordinationMessage::LeaseHeartbeat(heartbeat) => {
-                self.candidate.receive_heartbeat(context, from, &heartbeat)
+                if let Some(grant) = self.candidate.receive_heartbeat(context, from, &heartbeat) {
+                    context.send_directly(from, CoordinationMessage::Grant(grant));
+                }
+            }
+            CoordinationMessage::MemberHeartbeat {
+                heartbeat,
+                publication,
+            } => {
+                let grant = (self.candidate).receive_heartbeat(context, from, &heartbeat.lease);
+                (self.heartbeat).receive_member_heartbeat(
+                    context.now,
+                    from,
+                    grant,
+                    heartbeat.requests_pings,
+                );
+                self.handle_coordination_message(from, *publication);
+            }
+            CoordinationMessage::HeartbeatReply {
+                grant,
+                defers_standby_reports,
+                report,
+            } => {
+                if let Some(grant) = grant {
+                    self.candidate.receive_grant(context, from, &grant);
+                }
+                if let Some(coordinator) = self.candidate.get_coordinator() {
+                    coordinator.record_report_policy(from, defers_standby_reports);
+                }
+                self.handle_coordination_message(from, *report);
             }
             CoordinationMessage::Grant(grant) => {
                 self.candidate.receive_grant(context, from, &grant)

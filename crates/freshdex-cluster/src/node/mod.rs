@@ -34,6 +34,7 @@ use crate::replica::client_read::ClientRead;
 use crate::replica::disk_comparison::DiskProbeRequest;
 use crate::replica::doc_value_request::DocValueRequest;
 use crate::replica::export::ExportRequest;
+use crate::replica::flush_comparison::FlushSampleRequest;
 use crate::replica::log_positions::LogPositionsRequest;
 use crate::replica::read_request::ReadRequest;
 use crate::replica::requests::{
@@ -189,6 +190,9 @@ impl Node {
             }
             RequestKind::Export => {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::FlushSample => {
+                endpoint.serve_call::<FlushSampleRequest>(replicas, from, call_id, body)
             }
             RequestKind::DiskProbe => {
                 endpoint.serve_call::<DiskProbeRequest>(replicas, from, call_id, body)

@@ -56,6 +56,8 @@ pub(super) struct Engine {
     freeze_timestamp: Timestamp,
     /// Everything up to it is applied.
     pub applied: Option<Watermark>,
+    /// A change of `applied` waits for the next heartbeat.
+    pub defers_reports: bool,
     pub events: EventSender,
     pub utilization: ApplyUtilization,
     /// Lent to the running job.
@@ -101,6 +103,7 @@ impl Engine {
             ),
             freeze_timestamp: Timestamp::ZERO,
             applied: None,
+            defers_reports: false,
             events,
             utilization: ApplyUtilization::default(),
             writer: Some(writer),
@@ -213,9 +216,12 @@ impl Engine {
 
     fn record_watermark(&mut self, context: &mut Context, watermark: Option<Watermark>) {
         if let Some(newer) = watermark.filter(|_| watermark > self.applied) {
-            self.applied = watermark;
+            let previous = self.applied.replace(newer);
             self.storage.set_readable_range(newer.timestamp);
-            context.schedule_report(Duration::ZERO);
+            if !self.defers_reports || previous.is_none_or(|previous| previous.epoch != newer.epoch)
+            {
+                context.schedule_report(Duration::ZERO);
+            }
         }
     }
 

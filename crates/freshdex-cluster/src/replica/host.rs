@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
 use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_query::CandidateCache;
-use freshdex_runtime::{QueryScheduler, Runtime};
+use freshdex_runtime::{QueryScheduler, Runtime, Time};
 use freshdex_shard::Priority;
 use freshdex_wal::Store;
 use parking_lot::Mutex;
@@ -36,6 +37,7 @@ use crate::config::NodeConfig;
 use crate::flow::throttle::TransferThrottle;
 use crate::metrics::Metrics;
 use crate::rpc::{Alternative, Context, Endpoint, EventSink, Request};
+use crate::timings::TIMINGS;
 
 const MAX_PENDING_EXPORT_PAGES: usize = 1024;
 
@@ -53,6 +55,8 @@ pub(crate) struct ReplicaHost {
     /// Of the open replicas.
     pub storages: ArcSwap<StorageMap>,
     pub pins: Pins,
+    /// Since the last heartbeat.
+    pub has_served_read: AtomicBool,
     pub staging_area: Arc<StagingArea>,
     pub(super) takeover_pacer: OpeningPacer,
     pub(super) standby_pacer: OpeningPacer,
@@ -102,6 +106,7 @@ impl ReplicaHost {
             cache,
             storages: ArcSwap::default(),
             pins: Pins::default(),
+            has_served_read: AtomicBool::new(false),
             staging_area: Arc::new(StagingArea::new(context)),
             takeover_pacer: OpeningPacer::default(),
             standby_pacer: OpeningPacer::default(),
@@ -137,6 +142,20 @@ impl ReplicaHost {
     pub(super) fn is_paged(&self, priority: Priority) -> bool {
         let page_cache = self.cache.get_page_cache();
         page_cache.is_some_and(|page_cache| page_cache.is_paged(priority))
+    }
+
+    /// Returns whether table files are being transferred in a size that can fill the link's queue.
+    pub(crate) fn has_long_transfer(&self, now: Time) -> bool {
+        const MIN_SIZE_BYTES: usize = 256 << 10;
+        let store = &self.transfer_store;
+        [store.get_pending_reads(), store.get_pending_writes()]
+            .iter()
+            .any(|requests| {
+                requests.find_oldest_request().is_some_and(|request| {
+                    request.descriptor.size_bytes >= MIN_SIZE_BYTES
+                        || now > request.start_time + TIMINGS.heartbeat_interval
+                })
+            })
     }
 
     /// Returns the index of a shard as the newest known cluster state has it.

@@ -14,6 +14,7 @@ use freshdex_wal::{Epoch, WalWriter};
 use tokio::sync::Notify;
 
 use super::engine::Engine;
+use super::flush_comparison::FlushComparison;
 use super::handover::{IncomingHandover, is_handover};
 use super::host::StorageMap;
 use super::log_policy::LogPolicy;
@@ -57,6 +58,7 @@ pub(super) struct Replica {
     /// Why the replica last failed, until it has taken up its role.
     failure: Option<Error>,
     has_stalled_uploads: bool,
+    flush_comparison: FlushComparison,
     /// The standby is reopened because it has fallen behind.
     is_reopening: bool,
     /// Since when a standby exceeds its memory limit.
@@ -113,6 +115,7 @@ impl Replica {
             role: Role::New,
             failure: None,
             has_stalled_uploads: false,
+            flush_comparison: FlushComparison::default(),
             is_reopening: false,
             excess_start_time: None,
             recovery_meter: RecoveryMeter::default(),
@@ -290,6 +293,7 @@ impl Replica {
         }
         self.role = Role::Owner(owner);
         self.has_stalled_uploads = false;
+        self.flush_comparison = FlushComparison::default();
         self.failure = None;
     }
 
@@ -456,6 +460,9 @@ impl Replica {
         let (key, Some(engine)) = (self.events.key, &mut self.engine) else {
             return;
         };
+        engine.defers_reports = context.defers_standby_reports
+            && matches!(self.role, Role::Standby { .. })
+            && context.get_publication(key.index_id).is_writable;
         match &mut self.role {
             Role::Owner(owner) => {
                 if is_housekeeping_due {
@@ -482,8 +489,14 @@ impl Replica {
                     let awaits_final_flush = context.state.is_index_closed(key.index_id)
                         && !engine.storage.get_manifest().is_terminal;
                     let has_backlog = engine.has_flush_backlog() || awaits_final_flush;
-                    self.has_stalled_uploads =
-                        self.events.host.poll_uploads(context.now, has_backlog);
+                    let host = &self.events.host;
+                    self.has_stalled_uploads = host.poll_uploads(context.now, has_backlog)
+                        | (self.flush_comparison).poll_comparison(
+                            context,
+                            host,
+                            key,
+                            engine.has_flush_backlog(),
+                        );
                 }
                 owner.poll_owner(context, engine);
             }

@@ -109,7 +109,7 @@ pub(crate) enum ReplicaState {
     Failed,
     /// It has loaded the shard, whether or not it is caught up.
     Open,
-    /// Like [`Self::Open`], for an owner whose uploads of table files are far slower than a peer's.
+    /// Like [`Self::Open`], for an owner whose flushes or uploads of table files are far slower than a peer's.
     UploadsStalled,
     /// Like [`Self::Open`], for a standby that applies batches most of the time.
     Saturated,

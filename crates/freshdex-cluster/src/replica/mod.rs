@@ -9,6 +9,7 @@ pub(crate) mod doc_value_request;
 mod early_log;
 mod engine;
 pub(crate) mod export;
+pub(crate) mod flush_comparison;
 mod handover;
 mod host;
 mod lifecycle;
@@ -267,6 +268,11 @@ impl ReplicaSet {
     fn list_unsettled_replicas(&self) -> impl Iterator<Item = &Replica> {
         let keys = self.schedule.unsettled_keys.iter();
         keys.filter_map(|key| self.replicas.get(key))
+    }
+
+    /// Returns whether every replica is settled, and so polled by its own timer only.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.schedule.unsettled_keys.is_empty() && self.pool.is_none()
     }
 
     pub(crate) fn wake_index(&mut self, index_id: IndexId) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshdex_core::schema::history::SchemaVersion;
 use freshdex_core::service::IndexId;
@@ -26,6 +27,10 @@ impl ReplicaHost {
         shard_ids: &[ShardId],
         timestamp: Timestamp,
     ) {
+        // An unconditional store would move the cache line between the threads that read.
+        if !self.has_served_read.load(Relaxed) {
+            self.has_served_read.store(true, Relaxed);
+        }
         for &shard_id in shard_ids {
             let key = ShardKey { index_id, shard_id };
             let trailing = (self.storages.load().get(&key))

@@ -86,6 +86,12 @@ impl ReplicaHost {
         is_slow || is_still_slow
     }
 
+    /// Returns whether the WAL has waited for the store during an upload within `period`.
+    pub(super) fn has_recent_store_fault(&self, now: Time, period: Duration) -> bool {
+        let fault_time = self.stall_monitor.lock().last_store_fault_time;
+        fault_time > Time::ZERO && now < fault_time + period
+    }
+
     /// Returns whether a standby's backlog is due to this node: its downloads or disk writes are far slower than a
     /// peer's, or a download gets no answer at all.
     pub(super) fn poll_downloads(self: &Arc<Self>) -> bool {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
-use freshdex_wal::{EpochEnds, is_beyond_seal};
+use freshdex_wal::{Epoch, EpochEnds, is_beyond_seal};
 
 use super::catch_up::CatchUpPass;
 use super::engine::Engine;
@@ -31,6 +31,10 @@ const WINDOW_BYTES: u64 = 32 << 20;
 const MIN_WINDOW_SHARE_BYTES: u64 = HOUSEKEEPING_BYTES;
 const TARGET_MESSAGE_BYTES: u64 = 1 << 20;
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
+
+/// In a large cluster, a standby that receives its stream acknowledges fewer bytes than this at the longer interval.
+const MAX_DEFERRED_BYTES: u64 = MIN_WINDOW_SHARE_BYTES / 8;
+const DEFERRED_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// After a replica is lost, the owner keeps its stream for this long. Catching up is much faster than reopening.
 const RETURN_PERIOD: Duration = Duration::from_secs(30);
@@ -333,6 +337,10 @@ impl Subscriber {
 pub(super) struct StreamReceiver {
     gap_stream_id: Option<u64>,
     last_subscription_time: Time,
+    /// The `applied_through` of that subscription.
+    acknowledged_through: Timestamp,
+    /// The epoch and the time of the last message without a gap.
+    last_replication: Option<(Epoch, Time)>,
     catch_up_pass: Option<CatchUpPass>,
 }
 
@@ -356,6 +364,7 @@ impl StreamReceiver {
                 .into_iter()
                 .for_each(|batch| engine.enqueue_batch(context, batch));
             self.catch_up_pass = None;
+            self.last_replication = Some((replication.watermark.epoch, context.now));
             if let Some(position) = replication.log_position {
                 engine.record_durable_position(context, position);
             }
@@ -378,8 +387,32 @@ impl StreamReceiver {
         self.gap_stream_id.is_some()
     }
 
+    /// Returns whether the owner waits for no acknowledgement. One that drains does, before it flushes.
+    fn can_defer_acknowledgement(
+        &self,
+        context: &Context,
+        key: ShardKey,
+        history: &History,
+    ) -> bool {
+        let is_streaming = |(epoch, time)| {
+            context.get_elapsed(time) < 2 * HEARTBEAT_INTERVAL
+                && (context.state.find_placement(key))
+                    .is_some_and(|placement| placement.epoch == epoch)
+        };
+        context.is_large_cluster()
+            && context.state.draining.is_empty()
+            && !self.has_gap()
+            && self.last_replication.is_some_and(is_streaming)
+            && history.get_offset(Timestamp::MAX)
+                < history.get_offset(self.acknowledged_through) + MAX_DEFERRED_BYTES
+    }
+
     pub(super) fn poll_receiver(&mut self, context: &mut Context, key: ShardKey, engine: &Engine) {
-        if context.get_elapsed(self.last_subscription_time) < ACKNOWLEDGEMENT_INTERVAL {
+        let interval = match self.can_defer_acknowledgement(context, key, &engine.history) {
+            true => DEFERRED_ACKNOWLEDGEMENT_INTERVAL,
+            false => ACKNOWLEDGEMENT_INTERVAL,
+        };
+        if context.get_elapsed(self.last_subscription_time) < interval {
             return;
         }
         self.last_subscription_time = context.now;
@@ -388,11 +421,12 @@ impl StreamReceiver {
             engine.storage.get_manifest().table.get_flushed_timestamp(),
             |applied| applied.timestamp,
         );
+        self.acknowledged_through = applied.min(received_through);
         let subscription = Subscription {
             key,
             standby: context.node_id,
             received_through,
-            applied_through: applied.min(received_through),
+            applied_through: self.acknowledged_through,
             gap_stream_id: self.gap_stream_id.take(),
             log_position: engine.storage.position_marker.get_table_position(),
         };

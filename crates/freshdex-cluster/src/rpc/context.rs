@@ -24,8 +24,8 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 /// An overload counts for this long, which covers its dips in throughput.
 const OVERLOAD_RETENTION: Duration = Duration::from_secs(3);
 
-/// Every member is pinged by this many others even while they send it nothing.
-const OBSERVER_COUNT: usize = 3;
+/// A member is pinged by this many others even while they send it nothing: always, or in a large cluster on request.
+pub(crate) const OBSERVER_COUNT: usize = 3;
 
 /// Up to this size, messages to all members cost less than tracking who needs them.
 const MAX_SMALL_CLUSTER_SIZE: usize = 8;
@@ -65,6 +65,8 @@ pub(crate) struct Context {
     pub(crate) wake_time: Time,
     /// When the coordinator needs this node's next report.
     pub(crate) report_time: Time,
+    /// The coordinator has been told that it gets the progress of this node's standbys only with heartbeats.
+    pub(crate) defers_standby_reports: bool,
     clock: ClusterClock,
     pub(crate) paths: PeerPaths,
     pub(crate) congestion: Congestion,
@@ -100,6 +102,7 @@ impl Context {
             local_messages: VecDeque::new(),
             wake_time: Time::ZERO,
             report_time: Time::ZERO,
+            defers_standby_reports: false,
             clock: ClusterClock::default(),
             paths: PeerPaths::default(),
             congestion: Congestion::NONE,
@@ -194,15 +197,19 @@ impl Context {
         }
     }
 
-    /// Pings the members that follow this node in the cyclic order of ids.
+    /// Returns the members that follow this node in the cyclic order of ids, and that it observes.
+    pub(crate) fn list_successors(&self) -> Vec<NodeId> {
+        let members = &self.state.members;
+        let cycle = (members.range(self.node_id..)).chain(members.range(..self.node_id));
+        let successors = cycle.skip(1).take(OBSERVER_COUNT);
+        successors.map(|(node_id, _)| *node_id).collect()
+    }
+
     pub(crate) fn ping_successors(&mut self) {
-        let state = self.state.clone();
-        let members = state
-            .members
-            .range(self.node_id..)
-            .chain(state.members.range(..self.node_id));
-        for (&node_id, _) in members.skip(1).take(OBSERVER_COUNT) {
-            self.ping_peer(node_id, PING_INTERVAL);
+        // In a large cluster the calls follow the coordinator's heartbeats, which have jitter.
+        let interval = PING_INTERVAL / (1 + u32::from(self.is_large_cluster()));
+        for node_id in self.list_successors() {
+            self.ping_peer(node_id, interval);
         }
     }
 
@@ -221,6 +228,14 @@ impl Context {
         // In a large cluster, these pings would be a tenth of all packets.
         let interval_factor = (self.state.members.len() as u32 / 8).clamp(1, 3);
         self.ping_peer(to, PING_INTERVAL * interval_factor);
+    }
+
+    /// Like [`Self::check_path`], for a peer whose answer is overdue.
+    pub(crate) fn check_overdue_path(&mut self, to: NodeId) {
+        match self.is_large_cluster() {
+            true => self.ping_peer(to, PING_INTERVAL),
+            false => self.check_path(to),
+        }
     }
 
     /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.

@@ -142,6 +142,7 @@ pub(crate) enum RequestKind {
     PutTrial,
     CatalogRound,
     RebuildProgress,
+    FlushSample,
 }
 
 impl RequestKind {

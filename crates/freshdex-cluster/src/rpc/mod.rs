@@ -18,7 +18,7 @@ use freshdex_runtime::Runtime;
 use self::call::Calls;
 pub(crate) use self::call::{Alternative, Request, create_reply_error};
 pub(crate) use self::call_group::CallGroup;
-pub(crate) use self::context::{Context, EventSink};
+pub(crate) use self::context::{Context, EventSink, OBSERVER_COUNT};
 use self::hedge::HedgeDelay;
 pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKind, RequestKind};
 pub use self::message::{Message, MessageReceiver, Network, SegmentCounts};

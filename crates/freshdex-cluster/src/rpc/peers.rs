@@ -24,7 +24,7 @@ const ROUND_TRIP_WINDOW: Duration = TIMINGS.round_trip_window;
 const MIN_SAMPLE_COUNT: usize = 4;
 
 /// In a large cluster, a path on which nothing is overdue gets at most one ping for this many messages.
-const MESSAGE_COUNT_PER_PING: u32 = 32;
+const MESSAGE_COUNT_PER_PING: u32 = 128;
 
 #[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
 pub(crate) enum PathMessage {

@@ -248,6 +248,28 @@ fn node_with_light_packet_loss_in_one_direction_stops_delaying_the_others() {
     check_each_role(Degradation::IncomingPacketLoss);
 }
 
+/// Its members ping each other only on suspicion.
+#[test]
+fn degraded_node_of_a_large_cluster_stops_delaying_the_others() {
+    let topology = Topology {
+        node_count: 12,
+        shard_count: 4,
+        standby_count: 1,
+    };
+    for degradation in [
+        Degradation::Delay,
+        Degradation::PacketLoss,
+        Degradation::CpuStarvation,
+    ] {
+        run_directed(4, topology, async |fixture| {
+            let victim = fixture.choose_role().await?;
+            fixture
+                .check_degradation(&[victim], degradation, 5 * SECOND)
+                .await
+        });
+    }
+}
+
 /// The estimate of the loss is statistical, so only many seeds show a late one.
 #[test]
 fn light_packet_loss_is_detected_in_time_on_quiet_paths() {

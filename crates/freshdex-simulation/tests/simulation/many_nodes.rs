@@ -6,7 +6,7 @@ use anyhow::ensure;
 use freshdex_cluster::NodeConfig;
 use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::network::LinkFault;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{SECOND, Topology, run_directed, run_directed_with_config};
 
@@ -108,7 +108,7 @@ fn writes_bypass_a_broken_path_to_the_collector() {
 
 /// At this rate, batches rarely share a segment or a message. With shared votes and broadcasts, a write takes 358.
 #[test]
-fn sparse_write_on_64_nodes_takes_at_most_200_messages() {
+fn sparse_write_on_64_nodes_takes_at_most_135_messages() {
     const WRITE_COUNT: u64 = 100;
     let topology = Topology {
         node_count: 64,
@@ -127,9 +127,61 @@ fn sparse_write_on_64_nodes_takes_at_most_200_messages() {
                 sleep(SECOND / 100).await;
             }
         };
+        sleep(6 * SECOND).await;
+        let ((), counts) = cluster.network.count_messages(sleep(SECOND)).await;
+        let idle_count: u64 = counts.by_type.values().sum();
+        ensure!(idle_count <= 64 * 22, "{:?}", counts.by_type);
         let ((), counts) = cluster.network.count_messages(send_writes).await;
+        println!("{:?}", counts.by_type);
         let total_count: u64 = counts.by_type.values().sum();
-        ensure!(total_count <= 200 * WRITE_COUNT, "{:?}", counts.by_type);
+        ensure!(total_count <= 135 * WRITE_COUNT, "{:?}", counts.by_type);
+        Ok(())
+    });
+}
+
+/// Only the voters and a few other nodes ping their peers.
+#[test]
+fn election_among_many_nodes_takes_few_pings_also_without_the_voters() {
+    const NODE_COUNT: usize = 24;
+    let topology = Topology {
+        node_count: NODE_COUNT,
+        shard_count: 2,
+        standby_count: 1,
+    };
+    run_directed(3, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = fixture.find_coordinator();
+        coordinator.process.pause_process(3 * SECOND);
+        let ((), counts) = cluster.network.count_messages(sleep(3 * SECOND / 2)).await;
+        let gateway = (cluster.list_gateways().into_iter())
+            .find(|node| node.process.machine != coordinator.process.machine)
+            .expect("the cluster has a second node");
+        let write = timeout(SECOND, fixture.workload.send_write(&gateway));
+        ensure!(write.await == Ok(true), "no voter was elected in time");
+        ensure!(
+            counts.by_type["ElectionPing"] <= 25 * NODE_COUNT as u64,
+            "{counts:?}"
+        );
+        sleep(5 * SECOND).await;
+        // Most seeds leave no voter. The survivors are a majority in the first seed, and otherwise a minority.
+        let machines = cluster.list_machines();
+        let mut victims = vec![fixture.find_coordinator().process.machine];
+        let victim_count = if fixture.seed == 0 { 10 } else { 19 };
+        let others = machines.iter().filter(|machine| **machine != victims[0]);
+        victims.extend(Vec::from_iter(others.take(victim_count)));
+        victims
+            .iter()
+            .for_each(|machine| cluster.kill_node(*machine));
+        sleep(20 * SECOND).await;
+        let gateway = cluster.choose_gateway().await;
+        ensure!(
+            fixture.workload.send_write(&gateway).await,
+            "a write failed"
+        );
+        victims
+            .iter()
+            .for_each(|machine| cluster.start_node(*machine));
+        cluster.wait_until_green().await?;
         Ok(())
     });
 }

@@ -9,6 +9,7 @@ use freshdex_cluster::NodeConfig;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
 use freshdex_core::service::{Health, Index};
+use freshdex_runtime::Pool;
 use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
@@ -34,7 +35,7 @@ const REACTION_LIMIT: Duration = Duration::from_secs(5);
 /// Two PUTs of 80 ms, and the transfer of one row.
 const HEALTHY_WRITE_LATENCY: Duration = Duration::from_millis(300);
 
-/// An index of one shard, with the machines of its replicas.
+/// An index, with the machines of the replicas of its first shard.
 struct LoadedIndex {
     index: Index,
     owner: usize,
@@ -42,12 +43,20 @@ struct LoadedIndex {
 }
 
 impl LoadedIndex {
-    async fn create(cluster: &Cluster) -> Result<Self> {
+    async fn create(cluster: &Cluster, shard_count: u32) -> Result<Self> {
         cluster.wait_until_green().await?;
-        let creation = cluster.choose_gateway().await.call_node(|node| async move {
-            let body = br#"{"settings":{"number_of_shards":1,"number_of_replicas":1},"mappings":{"dynamic":false}}"#;
-            node.create_index(parse_index_definition("large", body)?).await
-        });
+        let creation = cluster
+            .choose_gateway()
+            .await
+            .call_node(move |node| async move {
+                let settings =
+                    serde_json::json!({"number_of_shards": shard_count, "number_of_replicas": 1});
+                let body =
+                    serde_json::json!({"settings": settings, "mappings": {"dynamic": false}})
+                        .to_string();
+                node.create_index(parse_index_definition("large", body.as_bytes())?)
+                    .await
+            });
         let index = creation.await.context("the gateway was killed")??;
         let shard = &cluster.wait_until_green().await?.shards[0];
         let owner = shard.owner.as_ref().context("a green shard has no owner")?;
@@ -98,7 +107,7 @@ fn measure_max_duration(
     assert_seeds_pass(4, |seed| {
         let duration = run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, config.clone(), node_count);
-            scenario(&cluster, LoadedIndex::create(&cluster).await?).await
+            scenario(&cluster, LoadedIndex::create(&cluster, 1).await?).await
         })?;
         println!("seed {seed}: {duration:?}");
         durations.lock().push(duration);
@@ -299,7 +308,7 @@ fn owner_with_slow_flushes_loses_its_shard_before_it_exerts_pressure() {
     assert_seeds_pass(6, |seed| {
         run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, config.clone(), 3);
-            let index = LoadedIndex::create(&cluster).await?;
+            let index = LoadedIndex::create(&cluster, 1).await?;
             let [owner, gateway] =
                 [index.owner, index.standby].map(|machine| cluster.find_node(machine).unwrap());
             let (machine, duration) = (index.owner, 60 * SECOND);
@@ -336,6 +345,59 @@ fn owner_with_slow_flushes_loses_its_shard_before_it_exerts_pressure() {
             ensure!(slow_write.is_none(), "a write was delayed: {slow_write:?}");
             Ok(())
         })
+    });
+}
+
+/// Slows the flushes of the first shard's owner, or of all nodes, so that no request and no probe exceeds its timeout.
+/// Returns whether a shard has changed its owner.
+fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> {
+    let config = NodeConfig {
+        freeze_interval: NodeConfig::default().freeze_interval,
+        freeze_bytes: LOAD_BYTES_PER_SECOND as u64 / 2,
+        ..create_node_config()
+    };
+    run_simulation(seed, async |random| {
+        let cluster = Cluster::start(random, config, 5);
+        let index = LoadedIndex::create(&cluster, 3).await?;
+        let list_epochs = async || {
+            let shards = cluster.wait_until_green().await?.shards;
+            anyhow::Ok(Vec::from_iter(shards.iter().map(|shard| shard.epoch)))
+        };
+        let epochs = list_epochs().await?;
+        let gateway = cluster.find_node(index.standby).unwrap();
+        let slow_down = async {
+            sleep(8 * SECOND).await;
+            for node in cluster.list_gateways() {
+                if is_shared || node.process.machine == index.owner {
+                    node.process.set_pool_delay(
+                        Pool::Flush,
+                        if is_shared { 6 * SECOND } else { 60 * SECOND },
+                    );
+                }
+            }
+        };
+        let (writes, ()) = futures::join!(index.send_load(&gateway, 35 * SECOND), slow_down);
+        if !is_shared {
+            let slow_write = writes?.into_iter().find(|(_, latency)| *latency > SECOND);
+            ensure!(slow_write.is_none(), "a write was delayed: {slow_write:?}");
+        }
+        Ok(list_epochs().await? != epochs)
+    })
+}
+
+#[test]
+fn owner_with_starved_flushes_loses_its_shard_before_a_write_is_delayed() {
+    assert_seeds_pass(4, |seed| {
+        ensure!(has_new_owner_after_slow_flushes(seed, false)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn equally_starved_flushes_replace_no_owner() {
+    assert_seeds_pass(4, |seed| {
+        ensure!(!has_new_owner_after_slow_flushes(seed, true)?);
+        Ok(())
     });
 }
 

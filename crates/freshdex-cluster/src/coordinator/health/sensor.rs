@@ -17,11 +17,15 @@ use super::{HealthSummary, Observation};
 use crate::catalog::{NodeId, get_cluster_directory};
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::store_task::StoreTask;
+use crate::flow::congestion::Congestion;
 use crate::replica::ReplicaSet;
 use crate::rpc::{Context, Lane, Message, SegmentCounts};
 use crate::timings::TIMINGS;
 
 const PATH_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A member of a large cluster probes one path at this interval while it pings no peer. A loss starts its pings.
+const IDLE_PATH_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// In a larger cluster, two nodes connect only once they exchange messages.
 const MAX_FULLY_CONNECTED_NODE_COUNT: usize = 64;
@@ -78,6 +82,9 @@ pub(crate) struct HealthSensor {
     next_put_comparison_time: Time,
     has_slower_puts: Arc<AtomicBool>,
     next_path_probe_time: Time,
+    next_idle_path_probe_time: Time,
+    /// Until then, a member of a large cluster pings its successors.
+    ping_expiry_time: Time,
     cache_error_count: u64,
     cache_error_end_time: Time,
     loss_estimator: LossEstimator,
@@ -100,6 +107,19 @@ fn choose_loss_probe_peers(
 }
 
 impl HealthSensor {
+    pub(crate) fn request_pings(&mut self, now: Time) {
+        self.ping_expiry_time = now + TIMINGS.round_trip_window;
+    }
+
+    /// The control of this node's link needs samples while it transfers files, is congested or loses packets.
+    fn needs_pings(&self, context: &Context, replicas: &ReplicaSet) -> bool {
+        !context.is_large_cluster()
+            || context.now < self.ping_expiry_time
+            || context.congestion != Congestion::NONE
+            || !self.loss_probe_peers.is_empty()
+            || replicas.host.has_long_transfer(context.now)
+    }
+
     pub(crate) fn collect_observation(
         &mut self,
         context: &mut Context,
@@ -107,7 +127,9 @@ impl HealthSensor {
         replicas: &ReplicaSet,
         health: &HealthSummary,
     ) -> Observation {
-        context.ping_successors();
+        if self.needs_pings(context, replicas) {
+            context.ping_successors();
+        }
         context.update_reachability();
         let puts = host.control_store.get_put_latency();
         // A takeover begins with GETs, so it can wait for the store without a pending PUT.
@@ -168,6 +190,14 @@ impl HealthSensor {
         }
         self.next_path_probe_time = context.now + PATH_PROBE_INTERVAL;
         let network = &context.endpoint.network;
+        if context.is_large_cluster()
+            && round_trips.is_empty()
+            && context.now >= self.next_idle_path_probe_time
+            && let Some(&peer_id) = context.list_successors().first()
+        {
+            self.next_idle_path_probe_time = context.now + IDLE_PATH_PROBE_INTERVAL;
+            network.probe_path(peer_id);
+        }
         let members = context.state.members.keys();
         let is_fully_connected = members.len() <= MAX_FULLY_CONNECTED_NODE_COUNT;
         for &peer_id in members.filter(|member| **member != context.node_id) {

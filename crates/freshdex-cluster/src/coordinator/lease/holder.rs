@@ -78,6 +78,19 @@ impl LeaseHolder {
         grant.receive_time = now;
     }
 
+    /// Returns whether the node's last grant took over `max_round_trip`, or that of the next heartbeat has.
+    pub(crate) fn is_grant_late(
+        &self,
+        now: Time,
+        node_id: NodeId,
+        max_round_trip: Duration,
+    ) -> bool {
+        self.grants.get(&node_id).is_none_or(|grant| {
+            let deadline = grant.heartbeat_send_time + max_round_trip;
+            grant.receive_time > deadline || now > deadline + TIMINGS.heartbeat_interval
+        })
+    }
+
     /// Returns the parameters of each record that may be in effect.
     fn list_parameters(&self) -> impl Iterator<Item = &LeaseParameters> {
         let records = [&self.confirmed].into_iter().chain(&self.pending);

@@ -41,6 +41,7 @@ pub(crate) async fn maintain_storage(
     claimed: Versioned<Manifest>,
 ) {
     let host = &events.host;
+    storage.signals.lock().flush_meter = Default::default();
     let adopt_claimed = || {
         let limit = TransferLimit::for_background(&host.transfer_throttle);
         storage.adopt_manifest(host, claimed.value.clone(), limit)
@@ -265,6 +266,14 @@ impl Maintainer<'_> {
     }
 
     async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit, JobError> {
+        if kind == JobKind::Flush {
+            let now = self.storage.signals.lock().settled_through;
+            let statistics = self.storage.shard.get_statistics(now);
+            let size_bytes =
+                (statistics.tiers.memtable_bytes).saturating_sub(statistics.active_memtable_bytes);
+            (self.storage.signals.lock().flush_meter)
+                .start_flush(self.host.runtime.get_time(), size_bytes);
+        }
         let job = job.with_cluster_version(self.host.endpoint.state.load().get_cluster_version());
         let job = self
             .storage
@@ -279,6 +288,7 @@ impl Maintainer<'_> {
         let limit = &self.upload_limits[kind as usize];
         if kind == JobKind::Flush {
             self.storage.files.upload_files(files, limit).await?;
+            (self.storage.signals.lock().flush_meter).finish_flush(self.host.runtime.get_time());
         } else {
             self.wait_for_first_freeze().await;
             self.storage

@@ -48,6 +48,7 @@ use self::live_objects::LiveObjectMarker;
 use self::manifest::{Manifest, ManifestObject};
 use self::position_marker::PositionMarker;
 use super::ReplicaHost;
+use super::flush_comparison::FlushMeter;
 use super::quarantine::ApplyMarker;
 use crate::catalog::ShardKey;
 use crate::commit::CommittedBatch;
@@ -110,6 +111,7 @@ pub(crate) struct Signals {
     pub log_warning: Option<String>,
     /// The owner's next manifest names it.
     pub log_pool: Option<freshdex_wal::PoolId>,
+    pub(super) flush_meter: FlushMeter,
     announced_revision: u64,
     /// Cached files that a coming manifest may name, with the time until which they are kept for it.
     prefetched_files: BTreeMap<String, Time>,

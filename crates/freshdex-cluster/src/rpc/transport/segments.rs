@@ -82,6 +82,9 @@ impl SegmentMeter {
                 .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1))
                 .is_ok()
         });
+        if !is_lane_active.contains(&true) {
+            return SegmentCounts::default();
+        }
         let take_difference = |metered: &mut MeteredSocket| {
             let totals = read_totals(&*metered.socket.upgrade()?)?;
             let previous = std::mem::replace(&mut metered.totals, totals);
