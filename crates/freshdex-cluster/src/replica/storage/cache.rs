@@ -18,6 +18,7 @@ use super::copies::FileCopies;
 use super::deletion::DeletionQueue;
 use super::mapping::{FileMapping, FileMappings};
 use super::memory::{MemoryUsage, start_page_cache};
+use super::pages::Population;
 use super::read_errors::{MappingKind, ReadErrorGuard};
 
 use crate::catalog::NodeId;
@@ -344,7 +345,7 @@ impl FileStore for DiskDirectory {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
-        self.map_file(name, memmap2::MmapOptions::new().populate())
+        self.map_file(name, Population::Immediate)
             .map(FileMapping::into_bytes)
     }
 
@@ -353,12 +354,12 @@ impl FileStore for DiskDirectory {
     }
 
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
-        self.map_file(name, &memmap2::MmapOptions::new())
+        self.map_file(name, Population::OnDemand)
             .map(FileMapping::into_bytes)
     }
 
     fn open_queried_file(&self, file: &FileReference) -> io::Result<(Bytes, CopyState)> {
-        let mapping = self.map_file(&file.name, &memmap2::MmapOptions::new())?;
+        let mapping = self.map_file(&file.name, Population::OnDemand)?;
         self.copies.add_file(&mapping, file)?;
         let copy_state = mapping.copy_state.clone();
         Ok((mapping.into_bytes(), copy_state))
@@ -370,9 +371,9 @@ impl FileStore for DiskDirectory {
 }
 
 impl DiskDirectory {
-    fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Arc<FileMapping>> {
+    fn map_file(&self, name: &str, population: Population) -> io::Result<Arc<FileMapping>> {
         self.mappings
-            .map_file(&self.deletions, &self.path.join(name), options)
+            .map_file(&self.deletions, &self.path.join(name), population)
     }
 }
 

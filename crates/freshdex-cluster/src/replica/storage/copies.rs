@@ -206,8 +206,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, &content).unwrap();
         let deletions = DeletionQueue::start().unwrap();
-        let mapping =
-            FileMappings::default().map_file(&deletions, file.path(), &Default::default());
+        let mapping = FileMappings::default().map_file(&deletions, file.path(), Default::default());
         let reference = FileReference {
             name: name.to_owned(),
             size_bytes: FILE_BYTES,

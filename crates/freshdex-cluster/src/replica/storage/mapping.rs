@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::copyable_mapping::CopyableMapping;
 use super::deletion::{ContentGuard, DeletionQueue};
+use super::pages::{Pages, Population};
 use super::read_errors::{MappingKind, ReadErrorGuard};
 
 /// One mapping of each mapped file, by inode number. Only a releasable mapping keeps its file open while it is copied,
@@ -25,7 +26,7 @@ impl FileMappings {
         &self,
         deletions: &DeletionQueue,
         path: &Path,
-        options: &memmap2::MmapOptions,
+        population: Population,
     ) -> io::Result<Arc<FileMapping>> {
         let (file, guard) = deletions.open_file(path)?;
         let metadata = file.metadata()?;
@@ -40,7 +41,7 @@ impl FileMappings {
         }
         // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
         // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
-        let memory = unsafe { options.map(&file)? };
+        let memory = unsafe { Pages::map_file(&file, metadata.len() as usize, population)? };
         // SAFETY: the guard is the first element of `content`, so it is dropped before `memory`.
         let read_errors = unsafe {
             ReadErrorGuard::register_mapping(memory.as_ptr(), memory.len(), MappingKind::TableFile)
@@ -140,7 +141,7 @@ mod tests {
         let deletions = DeletionQueue::default();
         let map_file = || {
             mappings
-                .map_file(&deletions, &path, &Default::default())
+                .map_file(&deletions, &path, Default::default())
                 .unwrap()
         };
         std::fs::write(&path, b"old").unwrap();

@@ -139,7 +139,7 @@ mod tests {
         let (mappings, deletions) = (FileMappings::default(), DeletionQueue::default());
         let map_file = || {
             mappings
-                .map_file(&deletions, &path, &Default::default())
+                .map_file(&deletions, &path, Default::default())
                 .unwrap()
         };
         let (registered, corruption) = (map_file(), CorruptionState::default());

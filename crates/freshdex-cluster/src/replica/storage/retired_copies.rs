@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshdex_shard::PAGE_CACHE_TICK_INTERVAL;
-use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
 
-pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+use super::pages::{HUGE_PAGE_BYTES, Pages};
+
 const MAX_AGE: Duration = Duration::from_secs(30);
 
 struct RetiredCopy {
-    memory: Mmap,
+    memory: Pages,
     /// The number of huge pages, from the start of `memory` on, that are still resident.
     page_count: usize,
     age: Duration,
@@ -27,7 +27,7 @@ pub(super) struct RetiredCopies(Mutex<VecDeque<RetiredCopy>>);
 
 impl RetiredCopies {
     /// Takes an anonymous mapping that has no reader.
-    pub(super) fn add_copy(&self, memory: Mmap) {
+    pub(super) fn add_copy(&self, memory: Pages) {
         if memory.len() >= HUGE_PAGE_BYTES {
             self.0.lock().push_back(RetiredCopy {
                 page_count: memory.len().div_ceil(HUGE_PAGE_BYTES),
@@ -51,11 +51,7 @@ impl RetiredCopies {
         copy.page_count -= 1;
         let offset = copy.page_count * HUGE_PAGE_BYTES;
         if offset > 0 {
-            let length = HUGE_PAGE_BYTES.min(copy.memory.len() - offset);
-            // SAFETY: `copy` owns the mapping, whose content is never read again.
-            _ = unsafe {
-                (copy.memory).unchecked_advise_range(UncheckedAdvice::DontNeed, offset, length)
-            };
+            copy.memory.free_huge_page(offset);
             self.0.lock().push_front(copy);
         }
     }
@@ -75,10 +71,8 @@ impl RetiredCopies {
 mod tests {
     use super::*;
 
-    fn create_copy(size_bytes: usize) -> Mmap {
-        let mut memory = memmap2::MmapMut::map_anon(size_bytes).unwrap();
-        memory.fill(1);
-        memory.make_read_only().unwrap()
+    fn create_copy(size_bytes: usize) -> Pages {
+        Pages::create_anonymous(size_bytes, |bytes| bytes.fill(1)).unwrap()
     }
 
     #[test]
