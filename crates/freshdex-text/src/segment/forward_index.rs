@@ -3,6 +3,7 @@
 //! It is derived from the postings and kept on the heap. `journal/exact-statistics.md` has its size and the alternatives.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use freshdex_core::integrity::run_verified_read;
@@ -11,10 +12,13 @@ use super::TextSegment;
 use crate::postings::WINDOW_BITS;
 use crate::prefetch::PrefetchQueue;
 
-/// A list with this many postings is long. Each search counts the live postings of a shorter one.
-pub const MIN_LONG_POSTING_COUNT: usize = 4096;
-/// A posting takes at least 4 bytes, so at most one long list starts in a range of this size.
-const MIN_LONG_LIST_BYTES: usize = 4 * MIN_LONG_POSTING_COUNT;
+/// A list is long from one posting per this many entries of its segment, within [`LONG_POSTING_COUNTS`].
+const ENTRIES_PER_LONG_POSTING: usize = 8192;
+/// Each search counts the live postings of a list that is not long.
+pub const LONG_POSTING_COUNTS: RangeInclusive<usize> = 512..=2048;
+const MIN_POSTING_BYTES: usize = 4;
+/// At most one long list starts in a range of this size.
+const MIN_LONG_LIST_BYTES: usize = MIN_POSTING_BYTES * *LONG_POSTING_COUNTS.start();
 /// A difference of list ids from this value on takes two bytes, big-endian, with this bit set in the first.
 const TWO_BYTE_FLAG: u8 = 0x80;
 const MAX_LIST_COUNT: usize = (TWO_BYTE_FLAG as usize) << u8::BITS;
@@ -26,6 +30,8 @@ const PART_LENGTH: usize = WINDOWS_PER_PART * WINDOW_LENGTH;
 pub struct ForwardIndex {
     /// The posting count and offset of each list, by id. Longer lists have lower ids, so most differences take one byte.
     lists: Box<[(u32, usize)]>,
+    /// The least posting count of a long list.
+    min_posting_count: usize,
     /// By offset divided by [`MIN_LONG_LIST_BYTES`]. `u16::MAX` where no indexed list starts.
     list_ids: Box<[u16]>,
     parts: Box<[OnceLock<Box<[Window]>>]>,
@@ -42,7 +48,9 @@ struct Window {
 impl ForwardIndex {
     /// Finds the long lists. [`Self::build_part`] reads their postings.
     pub fn new(segment: &TextSegment) -> Self {
-        let mut lists = read_or_unwind(|| find_long_lists(segment));
+        let min_posting_count = (segment.get_entry_count() as usize / ENTRIES_PER_LONG_POSTING)
+            .clamp(*LONG_POSTING_COUNTS.start(), *LONG_POSTING_COUNTS.end());
+        let mut lists = read_or_unwind(|| find_long_lists(segment, min_posting_count));
         lists.sort_unstable_by_key(|&list| Reverse(list));
         lists.truncate(MAX_LIST_COUNT);
         let range_counts = lists.iter().map(|list| list.1 / MIN_LONG_LIST_BYTES + 1);
@@ -56,6 +64,7 @@ impl ForwardIndex {
         };
         Self {
             lists: lists.into(),
+            min_posting_count,
             list_ids: list_ids.into(),
             parts: (0..part_count).map(|_| OnceLock::new()).collect(),
         }
@@ -97,9 +106,12 @@ impl ForwardIndex {
         self.lists.iter().map(|list| list.0)
     }
 
-    /// `list_offset` must be that of a long list.
+    /// Returns `None` unless the list at `list_offset` with `posting_count` is indexed.
     #[inline]
-    pub fn find_list_id(&self, list_offset: usize) -> Option<usize> {
+    pub fn find_list_id(&self, list_offset: usize, posting_count: usize) -> Option<usize> {
+        if posting_count < self.min_posting_count {
+            return None;
+        }
         let list_id = *self.list_ids.get(list_offset / MIN_LONG_LIST_BYTES)?;
         (list_id != u16::MAX).then_some(list_id.into())
     }
@@ -153,9 +165,9 @@ fn read_or_unwind<T>(read: impl FnOnce() -> T) -> T {
 }
 
 /// Reads only the records between those dictionary samples that have room for a long list.
-fn find_long_lists(segment: &TextSegment) -> Vec<(u32, usize)> {
+fn find_long_lists(segment: &TextSegment, min_posting_count: usize) -> Vec<(u32, usize)> {
     let mut lists = Vec::new();
-    if (segment.get_entry_count() as usize) < MIN_LONG_POSTING_COUNT {
+    if (segment.get_entry_count() as usize) < min_posting_count {
         return lists;
     }
     let mut samples = segment.get_dictionary().list_samples().peekable();
@@ -163,11 +175,11 @@ fn find_long_lists(segment: &TextSegment) -> Vec<(u32, usize)> {
         let end = (samples.peek().copied()).unwrap_or(segment.footer.terms_end as usize);
         let mut records = segment.list_records(Some(start));
         let mut record_offset = start;
-        while record_offset + MIN_LONG_LIST_BYTES <= end
+        while record_offset + MIN_POSTING_BYTES * min_posting_count <= end
             && let Some((_, postings)) = records.next()
         {
             let list_offset = segment.get_list_offset(&postings);
-            if postings.get_posting_count() >= MIN_LONG_POSTING_COUNT {
+            if postings.get_posting_count() >= min_posting_count {
                 lists.push((postings.get_posting_count() as u32, list_offset));
             }
             record_offset = list_offset + postings.get_size_bytes();

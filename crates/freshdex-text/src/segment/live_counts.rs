@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use freshdex_core::{Result, Version};
 
 use super::TextSegment;
-use super::forward_index::{ForwardIndex, MIN_LONG_POSTING_COUNT};
+use super::forward_index::{ForwardIndex, LONG_POSTING_COUNTS};
 use super::removal_log::PROBE_WORK;
 use crate::budget::Budget;
 use crate::postings::Postings;
@@ -32,7 +32,7 @@ fn encode_slot(log_length: u32, live_count: u32) -> u64 {
 impl TextSegment {
     /// Computes the counts from the initial marks.
     pub(crate) fn initialize_live_counts(&self) {
-        if (self.get_entry_count() as usize) < MIN_LONG_POSTING_COUNT {
+        if (self.get_entry_count() as usize) < *LONG_POSTING_COUNTS.start() {
             return;
         }
         let counts = self.live_counts.get_or_init(|| {
@@ -89,11 +89,9 @@ impl TextSegment {
 
     #[inline]
     fn find_slot(&self, postings: &Postings) -> Option<&AtomicU64> {
-        if postings.get_posting_count() < MIN_LONG_POSTING_COUNT {
-            return None;
-        }
         let counts = self.live_counts.get()?;
-        let list_id = (counts.forward_index).find_list_id(self.get_list_offset(postings))?;
+        let list_id = (counts.forward_index)
+            .find_list_id(self.get_list_offset(postings), postings.get_posting_count())?;
         Some(&counts.slots[list_id])
     }
 
