@@ -6,6 +6,7 @@
 //!
 //! The store makes many WAL segments durable at once, so acknowledgements come in bursts that take a thread 10 ms and
 //! more. They are therefore deferrable: a pass runs only a time slice of them, and new requests are read in between.
+//! Within that slice they precede the other tasks, also if they are woken during the pass.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -28,7 +29,7 @@ thread_local! {
     static IS_DEFERRABLE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs `future`. If it has to wait, its task continues after the tasks that are not deferrable.
+/// Runs `future`. If it has to wait, its task continues in the time slice of the deferrable tasks.
 pub fn defer_completion<F: Future>(mut future: Pin<&mut F>) -> impl Future<Output = F::Output> {
     poll_fn(move |context| {
         let poll = future.as_mut().poll(context);
@@ -41,6 +42,7 @@ pub fn defer_completion<F: Future>(mut future: Pin<&mut F>) -> impl Future<Outpu
 struct ReadyQueue {
     /// May name a task that has ended, whose successor in that slot then gets a spurious poll.
     task_indexes: Vec<usize>,
+    deferrable_indexes: VecDeque<usize>,
     /// Present while the thread waits.
     thread_waker: Option<Waker>,
 }
@@ -48,6 +50,8 @@ struct ReadyQueue {
 struct TaskWaker {
     task_index: usize,
     is_queued: AtomicBool,
+    /// As of the last completed poll.
+    is_deferrable: AtomicBool,
     queue: Arc<Mutex<ReadyQueue>>,
 }
 
@@ -61,7 +65,10 @@ impl Wake for TaskWaker {
             return;
         }
         let mut queue = self.queue.lock();
-        queue.task_indexes.push(self.task_index);
+        match self.is_deferrable.load(Ordering::Relaxed) {
+            true => queue.deferrable_indexes.push_back(self.task_index),
+            false => queue.task_indexes.push(self.task_index),
+        }
         let thread_waker = queue.thread_waker.take();
         drop(queue);
         thread_waker.into_iter().for_each(Waker::wake);
@@ -72,7 +79,6 @@ struct Task<'a> {
     future: LocalBoxFuture<'a, ()>,
     state: Arc<TaskWaker>,
     waker: Waker,
-    is_deferrable: bool,
 }
 
 #[derive(Default)]
@@ -81,7 +87,6 @@ pub struct Scheduler<'a> {
     queue: Arc<Mutex<ReadyQueue>>,
     /// Empty between passes; kept for its capacity.
     pass_indexes: Vec<usize>,
-    deferred_indexes: VecDeque<usize>,
 }
 
 impl<'a> Scheduler<'a> {
@@ -90,6 +95,7 @@ impl<'a> Scheduler<'a> {
         let state = Arc::new(TaskWaker {
             task_index: entry.key(),
             is_queued: false.into(),
+            is_deferrable: false.into(),
             queue: self.queue.clone(),
         });
         entry
@@ -97,7 +103,6 @@ impl<'a> Scheduler<'a> {
                 future,
                 waker: state.clone().into(),
                 state,
-                is_deferrable: false,
             })
             .waker
             .wake_by_ref();
@@ -110,42 +115,56 @@ impl<'a> Scheduler<'a> {
     }
 
     pub fn run_pass(&mut self, start_time: Instant) {
+        self.run_pass_with_slice(start_time, MIN_DEFERRED_TIME_SLICE);
+    }
+
+    fn run_pass_with_slice(&mut self, start_time: Instant, min_slice: Duration) {
         let mut queue = self.queue.lock();
         std::mem::swap(&mut queue.task_indexes, &mut self.pass_indexes);
         queue.thread_waker = None;
         drop(queue);
+        let mut used_time = Duration::ZERO;
         for task_index in self.pass_indexes.drain(..) {
-            match self
-                .tasks
-                .get(task_index)
-                .is_some_and(|task| task.is_deferrable)
-            {
-                true => self.deferred_indexes.push_back(task_index),
-                false => poll_task(&mut self.tasks, task_index),
+            if used_time < min_slice {
+                used_time +=
+                    poll_deferrable_tasks(&mut self.tasks, &self.queue, min_slice - used_time);
             }
-        }
-        let mut deadline = None;
-        while let Some(task_index) = self.deferred_indexes.pop_front() {
             poll_task(&mut self.tasks, task_index);
-            let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + MIN_DEFERRED_TIME_SLICE.max(now - start_time)) {
-                break;
-            }
         }
-    }
-
-    fn has_deferred_tasks(&self) -> bool {
-        !self.deferred_indexes.is_empty()
+        let slice = min_slice.max(start_time.elapsed().saturating_sub(used_time));
+        poll_deferrable_tasks(
+            &mut self.tasks,
+            &self.queue,
+            slice.saturating_sub(used_time),
+        );
     }
 
     /// Wakes `thread_waker` as soon as a task is ready.
     pub fn register_waker(&self, thread_waker: &Waker) {
         let mut queue = self.queue.lock();
-        match queue.task_indexes.is_empty() && !self.has_deferred_tasks() {
+        match queue.task_indexes.is_empty() && queue.deferrable_indexes.is_empty() {
             true => queue.thread_waker = Some(thread_waker.clone()),
             false => thread_waker.wake_by_ref(),
         }
     }
+}
+
+/// Polls deferrable tasks until none is ready or one ends after `slice`. Returns the time that they have taken.
+fn poll_deferrable_tasks(
+    tasks: &mut Slab<Task<'_>>,
+    queue: &Mutex<ReadyQueue>,
+    slice: Duration,
+) -> Duration {
+    let pop_index = || queue.lock().deferrable_indexes.pop_front();
+    let (mut start_time, mut used_time) = (None, Duration::ZERO);
+    while used_time <= slice
+        && let Some(task_index) = pop_index()
+    {
+        let start_time = *start_time.get_or_insert_with(Instant::now);
+        poll_task(tasks, task_index);
+        used_time = start_time.elapsed();
+    }
+    used_time
 }
 
 fn poll_task(tasks: &mut Slab<Task<'_>>, task_index: usize) {
@@ -158,7 +177,7 @@ fn poll_task(tasks: &mut Slab<Task<'_>>, task_index: usize) {
         .as_mut()
         .poll(&mut Context::from_waker(&task.waker))
         .is_ready();
-    task.is_deferrable = IS_DEFERRABLE.take();
+    (task.state.is_deferrable).store(IS_DEFERRABLE.take(), Ordering::Relaxed);
     if is_finished {
         tasks.remove(task_index);
     }
@@ -212,12 +231,14 @@ mod tests {
         assert!(scheduler.tasks.is_empty());
     }
 
-    #[test]
-    fn deferrable_tasks_run_last_and_all_finish() {
-        let finished = &RefCell::new(Vec::new());
+    /// Returns the order in which deferrable tasks 0-2 and other tasks 3-4 finish. Task 3 wakes task 2.
+    fn list_finished_tasks(min_slice: Duration) -> Vec<usize> {
+        let finished = RefCell::new(Vec::new());
+        let late_sender = RefCell::new(None);
         let mut scheduler = Scheduler::default();
         let spawn_waiter = |index| {
             let (sender, mut receiver) = oneshot::channel::<()>();
+            let (finished, late_sender) = (&finished, &late_sender);
             scheduler.spawn_task(Box::pin(async move {
                 _ = if index < 3 {
                     defer_completion(Pin::new(&mut receiver)).await
@@ -225,16 +246,32 @@ mod tests {
                     receiver.await
                 };
                 finished.borrow_mut().push(index);
+                if index == 3 {
+                    late_sender.take();
+                }
             }));
             sender
         };
-        let senders: Vec<_> = (0..5).map(spawn_waiter).collect();
+        let mut senders: Vec<_> = (0..5).map(spawn_waiter).collect();
+        late_sender.replace(Some(senders.remove(2)));
         scheduler.run_pass(Instant::now());
         drop(senders);
-        scheduler.run_pass(Instant::now());
-        while scheduler.has_deferred_tasks() {
-            scheduler.run_pass(Instant::now());
+        for _pass in 0..3 {
+            scheduler.run_pass_with_slice(Instant::now(), min_slice);
         }
-        assert_eq!(*finished.borrow(), [3, 4, 0, 1, 2]);
+        finished.take()
+    }
+
+    #[test]
+    fn deferrable_tasks_run_first_within_their_time_slice() {
+        assert_eq!(
+            list_finished_tasks(Duration::from_hours(1)),
+            [0, 1, 3, 2, 4]
+        );
+    }
+
+    #[test]
+    fn deferrable_tasks_run_last_beyond_their_time_slice_and_all_finish() {
+        assert_eq!(list_finished_tasks(Duration::ZERO), [3, 4, 0, 1, 2]);
     }
 }
