@@ -22,10 +22,10 @@ use crate::commit::history::History;
 use crate::commit::{BatchId, CommittedBatch, Payload};
 use crate::rpc::{Alternative, Context};
 
-/// A job reports its progress after these many operations. Its first batches have waited longest, for the slow PUT
-/// that held back all of them, so they are acknowledged without waiting for the others.
-const OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT: usize = 128;
-const OPERATIONS_PER_PROGRESS_EVENT: usize = 512;
+/// A job reports its progress after a number of operations that doubles from the first to the second of these. Its
+/// first batches have waited longest, for the slow PUT that held back all of them, so they must not wait for the others.
+const MIN_OPERATIONS_PER_PROGRESS_EVENT: usize = 48;
+const MAX_OPERATIONS_PER_PROGRESS_EVENT: usize = 512;
 
 /// Writes slow down from two thirds of this many sources in a shard, and are refused at it.
 const MAX_SOURCE_COUNT: f32 = 1500.0;
@@ -444,7 +444,8 @@ fn apply_batches(
 ) -> Result<()> {
     storage.record_batches(batches);
     let mut results = Vec::new();
-    let mut remaining_count = OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT;
+    let mut step_count = MIN_OPERATIONS_PER_PROGRESS_EVENT;
+    let mut remaining_count = step_count;
     let mut prefetched_count = 0;
     for (index, batch) in batches.iter().enumerate() {
         if index >= prefetched_count && events.host.is_paged(Priority::Vectors) {
@@ -488,7 +489,8 @@ fn apply_batches(
                 writer: None,
             };
             events.send_event(ReplicaEvent::Applied(progress));
-            remaining_count = OPERATIONS_PER_PROGRESS_EVENT;
+            step_count = (step_count * 2).min(MAX_OPERATIONS_PER_PROGRESS_EVENT);
+            remaining_count = step_count;
         }
     }
     events.send_event(ReplicaEvent::Applied(ApplyProgress {
