@@ -22,6 +22,7 @@ mod message;
 mod placement;
 mod progress;
 mod publisher;
+mod rechecks;
 mod registry;
 mod renewal;
 mod replica_limit;
@@ -68,6 +69,7 @@ use self::placement::trigger::PlanningTrigger;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::{IndexProgress, MAX_ROUTED_LAG, ProgressInput};
 use self::publisher::Publisher;
+use self::rechecks::Rechecks;
 use self::renewal::LeaseRenewal;
 use self::results::ResultRelay;
 use self::slow_standbys::SlowStandbys;
@@ -82,6 +84,9 @@ use crate::replica::{OwnerReport, ReplicaState};
 use crate::rpc::Context;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(40);
+/// In a large catalog, each index and each unsteady one lengthens that by about 20 times what its planning takes.
+const PLANNING_DELAY_PER_INDEX: Duration = Duration::from_micros(4);
+const PLANNING_DELAY_PER_UNSTEADY_INDEX: Duration = Duration::from_micros(40);
 
 /// The time between updates that cannot advance a read timestamp, in clusters that pace their progress messages.
 const DEFERRED_UPDATE_INTERVAL: Duration = Duration::from_millis(8);
@@ -110,8 +115,9 @@ pub(crate) struct Coordinator {
     /// The nodes that report the progress of their standbys only with heartbeats.
     deferring_nodes: BTreeSet<NodeId>,
     progress: BTreeMap<IndexId, IndexProgress>,
-    /// The indexes whose publication does not reflect every report, or can change without one.
+    /// The indexes whose publication does not reflect every report.
     outdated_index_ids: BTreeSet<IndexId>,
+    rechecks: Rechecks,
     has_new_reports: bool,
     can_advance_read_timestamp: bool,
     update_pacer: Pacer,
@@ -125,6 +131,7 @@ pub(crate) struct Coordinator {
     /// The revision of the decided state, and the durable state, at the last update.
     updated_revision: u64,
     updated_durable_state: Arc<ClusterState>,
+    updated_deletion_count: u64,
     /// The indexes with a replica that does not serve, or with admission pressure.
     unsteady_index_ids: BTreeSet<IndexId>,
     state_sender: StateSender,
@@ -214,6 +221,7 @@ impl Coordinator {
                 .map(|(id, index)| (*id, IndexProgress::new(index.shards.len())))
                 .collect(),
             outdated_index_ids: BTreeSet::new(),
+            rechecks: Rechecks::default(),
             has_new_reports: true,
             can_advance_read_timestamp: false,
             update_pacer: Pacer::default(),
@@ -224,6 +232,7 @@ impl Coordinator {
             planning_trigger: PlanningTrigger::default(),
             updated_revision: 0,
             updated_durable_state: Arc::default(),
+            updated_deletion_count: 0,
             unsteady_index_ids: BTreeSet::new(),
             confirmation: Confirmation::default(),
             publisher: Publisher::new(&state, term_start),
@@ -357,13 +366,20 @@ impl Coordinator {
         }
     }
 
+    fn get_planning_interval(&self) -> Duration {
+        let delay = PLANNING_DELAY_PER_INDEX * self.state.indexes.len() as u32
+            + PLANNING_DELAY_PER_UNSTEADY_INDEX * self.unsteady_index_ids.len() as u32;
+        PLANNING_INTERVAL + delay * u32::from(self.state.has_many_indexes())
+    }
+
     fn is_planning_due(&self, context: &mut Context) -> bool {
         let exited_ids = self.list_exited_members(context);
         let is_informed = self.membership.is_informed(context.now);
         match exited_ids.is_empty() {
             true => {
                 is_informed
-                    && (context.get_elapsed(self.last_planning_time) >= PLANNING_INTERVAL
+                    && (context.get_elapsed(self.last_planning_time)
+                        >= self.get_planning_interval()
                         || (self.removal_time).is_some_and(|time| context.poll_deadline(time)))
             }
             false => is_informed || self.membership.has_all_reports(&exited_ids),
@@ -377,7 +393,7 @@ impl Coordinator {
         if self.is_planning_due(context) {
             self.last_planning_time = context.now;
             self.removal_time =
-                (self.membership).find_removal_time(context.now, PLANNING_INTERVAL * 2);
+                (self.membership).find_removal_time(context.now, self.get_planning_interval() * 2);
             // Without a quorum, this node is more likely isolated than the silent ones have failed.
             if self.has_quorum(context) {
                 self.plan_placement(context);
@@ -575,6 +591,12 @@ impl Coordinator {
             self.outdated_index_ids = self.progress.keys().copied().collect();
         }
         self.updated_durable_state = durable.clone();
+        let deletion_count = self.state.count_deleted_indexes();
+        if std::mem::replace(&mut self.updated_deletion_count, deletion_count) == deletion_count
+            && is_large
+        {
+            return;
+        }
         let has_index = |index_id: &IndexId| self.progress.contains_key(index_id);
         self.unsteady_index_ids.retain(has_index);
         self.publisher.retain_indexes(has_index);
@@ -583,6 +605,7 @@ impl Coordinator {
 
     fn update_publication(&mut self, context: &Context) {
         self.mark_affected_indexes();
+        (self.outdated_index_ids).append(&mut self.rechecks.take_due_indexes(context.now));
         let durable = self.renewal.get_durable();
         let clock_limit = Timestamp::end_of_micros(durable.record.value.clock_limit_micros);
         // After a jump of the clock, an index with a history waits until the reading that converts it is durable.
@@ -622,9 +645,8 @@ impl Coordinator {
                 self.route_check_time = Some(context.now + MAX_ROUTED_LAG);
             }
             let awaits_reading = input.limit < clock_limit.min(self.clock_timestamp);
-            if has_trailing_replica || awaits_reading || read_timestamp >= input.limit {
-                self.outdated_index_ids.insert(*index_id);
-            }
+            let is_limited = awaits_reading || read_timestamp >= input.limit;
+            (self.rechecks).set_index(*index_id, has_trailing_replica || is_limited);
             if progress.is_steady(placements) {
                 self.unsteady_index_ids.remove(index_id);
             } else {

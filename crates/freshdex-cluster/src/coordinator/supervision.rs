@@ -46,6 +46,7 @@ impl Coordinator {
     pub(super) fn update_health(&mut self, context: &Context) {
         let mut input = HealthInput {
             returned_nodes: self.membership.take_returned_nodes(),
+            index_count: self.state.indexes.len(),
             ..HealthInput::default()
         };
         for &node_id in self.state.members.keys() {

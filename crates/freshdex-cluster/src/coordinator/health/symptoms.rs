@@ -7,7 +7,7 @@ use freshdex_wal::store::PutLatency;
 use serde::{Deserialize, Serialize};
 
 use super::packet_loss::get_shared_loss_ratio;
-use crate::catalog::NodeId;
+use crate::catalog::{MAX_SMALL_CATALOG_INDEX_COUNT, NodeId};
 use crate::coordinator::progress::MAX_STANDBY_PRESSURE;
 use crate::rpc::SegmentCounts;
 
@@ -15,6 +15,8 @@ use crate::rpc::SegmentCounts;
 const OUTLIER_FACTOR: f32 = 3.0;
 const LOSS_RATIO_MARGIN: f32 = 0.02;
 const ROUND_TRIP_MARGIN_SECONDS: f32 = 0.06;
+/// The coordinator of a large catalog answers later than the other nodes, and so would each successor.
+const MARGIN_SECONDS_PER_INDEX: f32 = 20e-6;
 
 /// A node's PUTs fail if one has this age, and none was answered lately.
 const PUT_FAILURE_AGE: Duration = Duration::from_millis(900);
@@ -114,6 +116,7 @@ impl Symptom {
 #[derive(Default)]
 pub(crate) struct HealthInput<'a> {
     pub members: BTreeSet<NodeId>,
+    pub index_count: usize,
     /// Below cluster version 4, no node compares its PUTs.
     pub lacks_put_comparisons: bool,
     /// Of the members that have reported lately.
@@ -252,7 +255,11 @@ impl HealthInput<'_> {
         let loss_ratios: BTreeMap<_, _> = (self.members.iter())
             .map(|&node_id| (node_id, self.get_loss_ratio(node_id)))
             .collect();
-        let mut round_trip_margin = ROUND_TRIP_MARGIN_SECONDS;
+        let index_count = self
+            .index_count
+            .saturating_sub(MAX_SMALL_CATALOG_INDEX_COUNT);
+        let mut round_trip_margin =
+            ROUND_TRIP_MARGIN_SECONDS + MARGIN_SECONDS_PER_INDEX * index_count as f32;
         if find_median(loss_ratios.values().copied()) > Some(SHARED_LOSS_RATIO) {
             round_trip_margin += RETRANSMISSION_TIMEOUT_SECONDS;
         }

@@ -113,6 +113,7 @@ impl TestCluster {
             members: (0..self.node_count).map(NodeId).collect(),
             observations: (0..).map(NodeId).zip(&observations).collect(),
             lacks_put_comparisons: false,
+            index_count: 1,
             returned_nodes: Vec::new(),
             lagging_owners: lagging_nodes.copied().map(NodeId).collect(),
             lagging_standbys: BTreeSet::new(),
