@@ -63,7 +63,7 @@ cp -R crates original-crates
 python3 "$combine_script" "${patches[@]}" >separate-patches
 build_simulation
 cp "$simulation" unpatched-simulation
-mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}")
+mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}" | sort -u)
 ((${#test_names[@]} == 0)) || run_cargo test --test simulation -- "${test_names[@]}" >test.log || { cat test.log >&2 && exit 2; }
 for patch in "${patches[@]}"; do
   grep --quiet --line-regexp --fixed-strings "$patch" separate-patches || check_defect "$patch"

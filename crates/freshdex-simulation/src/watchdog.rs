@@ -4,6 +4,7 @@
 //! them. Nothing can interrupt such a thread either, so another thread reports the seed and exits.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::thread::{self, ThreadId};
 use std::time::Duration;
@@ -37,6 +38,18 @@ struct Run {
     seed: u64,
     /// A sum of check intervals, which excludes the time for which the process was suspended.
     real_time: Duration,
+    /// The thread's file in `/proc`, and its run delay at the start.
+    schedstat_path: PathBuf,
+    start_run_delay: Duration,
+}
+
+impl Run {
+    /// Excludes the time for which the thread waited for a CPU, so that a busy machine fails no run.
+    fn exceeds_time_limit(&self) -> bool {
+        let read_delay =
+            || read_run_delay(&self.schedstat_path).saturating_sub(self.start_run_delay);
+        self.real_time > REAL_TIME_LIMIT && self.real_time > REAL_TIME_LIMIT + read_delay()
+    }
 }
 
 /// The limits apply to this thread's run until the guard is dropped.
@@ -89,12 +102,23 @@ fn read_resident_mib() -> Option<usize> {
     Some(size_kib.parse::<usize>().ok()? >> 10)
 }
 
+/// Returns how long a thread has been runnable without a CPU, or zero if the kernel does not report that.
+fn read_run_delay(schedstat_path: &Path) -> Duration {
+    let statistics = std::fs::read_to_string(schedstat_path).unwrap_or_default();
+    let nanos = statistics.split_whitespace().nth(1);
+    Duration::from_nanos(nanos.and_then(|text| text.parse().ok()).unwrap_or(0))
+}
+
 impl Watchdog {
     fn add_run(&mut self, seed: u64) {
+        let schedstat_path =
+            std::fs::canonicalize("/proc/thread-self/schedstat").unwrap_or_default();
         self.runs.push(Run {
             thread_id: thread::current().id(),
             seed,
             real_time: Duration::ZERO,
+            start_run_delay: read_run_delay(&schedstat_path),
+            schedstat_path,
         });
         self.peak_run_count = self.peak_run_count.max(self.runs.len());
     }
@@ -104,17 +128,12 @@ impl Watchdog {
         self.runs
             .iter_mut()
             .for_each(|run| run.real_time += elapsed);
-        let (
-            Run {
-                seed, real_time, ..
-            },
-            other_runs,
-        ) = self.runs.split_first()?;
-        if *real_time > REAL_TIME_LIMIT {
+        if let Some(Run { seed, .. }) = self.runs.iter().find(|run| run.exceeds_time_limit()) {
             return Some(format!(
                 "seed {seed}: watchdog: the run did not end within {REAL_TIME_LIMIT:?} of real time"
             ));
         }
+        let (Run { seed, .. }, other_runs) = self.runs.split_first()?;
         let limit_mib = BASE_MEMORY_LIMIT_MIB + MEMORY_LIMIT_PER_RUN_MIB * self.peak_run_count;
         (resident_mib > limit_mib).then(|| {
             let other_seeds: Vec<_> = other_runs.iter().map(|run| run.seed).collect();
@@ -131,6 +150,8 @@ mod tests {
     fn violation_names_oldest_run_above_either_limit() {
         let mut watchdog = Watchdog::default();
         watchdog.add_run(7);
+        // The test's own thread may wait for a CPU.
+        watchdog.runs[0].schedstat_path.clear();
         assert_eq!(
             watchdog.find_violation(REAL_TIME_LIMIT, read_resident_mib().unwrap()),
             None
@@ -147,5 +168,18 @@ mod tests {
                 .unwrap()
                 .starts_with("seed 7: watchdog: the run did not")
         );
+    }
+
+    #[test]
+    fn time_in_the_run_queue_does_not_count() {
+        let schedstat_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&schedstat_file, "1000 50000000000 7\n").unwrap();
+        let mut watchdog = Watchdog::default();
+        watchdog.add_run(7);
+        watchdog.runs[0].schedstat_path = schedstat_file.path().to_owned();
+        watchdog.runs[0].start_run_delay = Duration::from_secs(20);
+        let elapsed = REAL_TIME_LIMIT + Duration::from_secs(30);
+        assert_eq!(watchdog.find_violation(elapsed, 0), None);
+        assert!(watchdog.find_violation(CHECK_INTERVAL, 0).is_some());
     }
 }
