@@ -3,14 +3,14 @@
 # Usage: scripts/seeded-defects/run.sh [PATCH...]
 # A patch with a `Test:` line is run against that directed test, and any other against the random scenario.
 # COMMIT replaces HEAD. SEED_COUNT (default 20000) limits the seeds per defect,
-# and THREAD_COUNT (default: all cores) the threads.
+# THREAD_COUNT (default: all cores) its threads, and JOB_COUNT (default 4) the defects that run at once.
 set -euo pipefail
 
 (($# > 0)) || set -- "$(dirname "$0")"/*.patch
 mapfile -t patches < <(realpath "$@")
 cd "$(dirname "$0")/../.."
 
-readonly seed_count=${SEED_COUNT:-20000} thread_count=${THREAD_COUNT:-$(nproc)}
+readonly seed_count=${SEED_COUNT:-20000} thread_count=${THREAD_COUNT:-$(nproc)} job_count=${JOB_COUNT:-4}
 readonly combine_script=$PWD/scripts/seeded-defects/combine_defects.py
 CARGO_TARGET_DIR=$(realpath -m "${CARGO_TARGET_DIR:-target}/seeded-defects")
 export CARGO_TARGET_DIR
@@ -23,7 +23,6 @@ export CARGO_PROFILE_RELEASE_INCREMENTAL=true
 readonly simulation=$CARGO_TARGET_DIR/release/freshdex-simulation
 git archive "${COMMIT:-HEAD}" | tar --extract --touch --directory "$copy_directory"
 cd "$copy_directory"
-missed_count=0
 
 run_cargo() {
   cargo "$1" --quiet --release -p freshdex-simulation "${@:2}"
@@ -54,8 +53,7 @@ check_defect() {
     { [[ -n $test_name ]] || ./unpatched-simulation --first-seed "${BASH_REMATCH[1]}" >/dev/null; }; then
     echo "caught $name: ${failure:0:160}"
   else
-    echo "MISSED $name ${failure:0:160}"
-    missed_count=$((missed_count + 1))
+    echo "MISSED $name ${failure:0:160}" | tee --append missed.log
   fi
 }
 
@@ -66,8 +64,10 @@ cp "$simulation" unpatched-simulation
 mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}" | sort -u)
 ((${#test_names[@]} == 0)) || run_cargo test --test simulation -- "${test_names[@]}" >test.log || { cat test.log >&2 && exit 2; }
 for patch in "${patches[@]}"; do
-  grep --quiet --line-regexp --fixed-strings "$patch" separate-patches || check_defect "$patch"
+  (($(jobs -rp | wc -l) < job_count)) || wait -n
+  grep --quiet --line-regexp --fixed-strings "$patch" separate-patches || check_defect "$patch" &
 done
+wait
 
 mapfile -t separate_patches <separate-patches
 cp -R original-crates/. crates
@@ -77,4 +77,4 @@ for patch in "${separate_patches[@]}"; do
   check_defect "$patch"
   patch --quiet --no-backup-if-mismatch --strip 1 --reverse <"$patch"
 done
-((missed_count == 0))
+[[ ! -e missed.log ]]
