@@ -211,6 +211,13 @@ impl LogLayout {
         (position < durable_end).then_some(witness)
     }
 
+    /// Returns whether `position` belongs to a shared log whose listing lacks its object.
+    pub(crate) fn lacks_shared_object(&self, position: LogPosition) -> bool {
+        (self.locate_position(position).range).is_some_and(|range| {
+            !(range.reader.sizes).contains_key(&range.to_shared_sequence(position))
+        })
+    }
+
     /// Records where the log continues from `first` on.
     pub(crate) fn follow_redirect(&mut self, first: LogPosition, redirect: Redirect) {
         match redirect {

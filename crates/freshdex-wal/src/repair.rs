@@ -194,6 +194,19 @@ pub async fn count_lost_objects(
             }
         }
     }
+    // The shard may have no section after a gap in a shared log, which only the objects of other shards then prove.
+    let ends = [*start]
+        .into_iter()
+        .chain(sizes.keys().map(|last| last.to_next()));
+    for end in BTreeMap::from_iter(ends.map(|end| (end.epoch, end))).into_values() {
+        let gap = std::iter::successors(Some(end), |position| Some(position.to_next()));
+        let lost_segments = gap.take_while(|&position| {
+            first_listing.layout.find_witness(position).is_some()
+                && layout.lacks_shared_object(position)
+        });
+        // An object holds at most two segments, and the next one can repeat the last.
+        lost_count += lost_segments.count() as u64 / 2;
+    }
     lost_count
 }
 
