@@ -1,28 +1,31 @@
 //! Reads a cluster's store as a recovery would, without changing it.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use freshdex_core::service::Index;
-use freshdex_core::{Error, Result, ShardId};
+use freshdex_core::{Error, ErrorKind, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{
     LogContent, PoolContent, PoolId, Store, list_unreplayed_segments, read_log,
     report_unreplayed_segments,
 };
 
+use crate::catalog::retention::RestoreSource;
 use crate::catalog::{
-    ClusterIdentity, DurableState, IndexState, LEASE_PATH, OLDEST_STORED_VERSION, ShardKey,
-    load_state,
+    ClusterIdentity, ClusterState, DurableState, IndexState, LEASE_PATH, OLDEST_STORED_VERSION,
+    ShardKey, load_state,
 };
 use crate::commit::record::decode_log;
 use crate::config::SUPPORTED_CLUSTER_VERSIONS;
 use crate::replica::log_check::{LogRequirements, ReplicaPosition, check_repair_marker};
 use crate::replica::pool_recovery::find_open_pool;
-use crate::replica::storage::files::verify_stored_file;
+use crate::replica::storage::files::{create_missing_error, verify_stored_file};
+use crate::replica::storage::history::find_history;
 use crate::replica::storage::manifest::{Manifest, ManifestObject};
+use crate::replica::storage::restore_points::RestorePoint;
 use crate::replica::storage::shared_log_roots::SharedLogRoots;
 
 /// A running owner deletes objects once it has replaced their manifest, so a shard may have to be read again.
@@ -49,9 +52,10 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
         )));
     };
     ClusterIdentity::verify_objects(store).await?;
-    let create_inspector = |state: &IndexState| IndexInspector {
+    let create_inspector = |index: &IndexState| IndexInspector {
         store: store.clone(),
-        state: state.clone(),
+        cluster_state: state.clone(),
+        state: index.clone(),
         requirements: Default::default(),
         pools: Default::default(),
     };
@@ -69,6 +73,7 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
 
 pub struct IndexInspector {
     store: Store,
+    cluster_state: Arc<ClusterState>,
     state: IndexState,
     requirements: tokio::sync::OnceCell<LogRequirements>,
     pools: tokio::sync::Mutex<BTreeMap<PoolId, Arc<PoolContent>>>,
@@ -80,6 +85,8 @@ pub struct ShardInspection {
     manifest: Option<Manifest>,
     log_lines: Vec<String>,
     intact_files: Vec<FileReference>,
+    /// A restore has yet to copy them from its repository.
+    uncopied_files: Vec<FileReference>,
     /// Each names an object that is missing or corrupt.
     pub problems: Vec<Error>,
     /// The index was deleted or split during the inspection, so its objects may be absent.
@@ -118,7 +125,7 @@ impl IndexInspector {
             let log = self.describe_log(key, &manifest, requirements).await;
             inspection.problems = log.as_ref().err().cloned().into_iter().collect();
             inspection.log_lines = log.unwrap_or_default();
-            self.verify_files(key, &manifest, reads_files, &mut inspection)
+            self.verify_objects(key, &manifest, reads_files, &mut inspection)
                 .await;
             inspection.manifest = Some(manifest);
             if inspection.problems.is_empty() {
@@ -206,7 +213,8 @@ impl IndexInspector {
         }
     }
 
-    async fn verify_files(
+    /// Verifies the files of `manifest`, and the objects that its restore points need.
+    async fn verify_objects(
         &self,
         key: ShardKey,
         manifest: &Manifest,
@@ -214,23 +222,56 @@ impl IndexInspector {
         inspection: &mut ShardInspection,
     ) {
         let locations = manifest.locate_files(key);
+        let mut files = Vec::from_iter(manifest.table.list_files().cloned());
+        let points = manifest.list_retained_points(&self.cluster_state, key);
+        for point in points {
+            match self.verify_restore_point(key, point, reads_files).await {
+                Ok(base) => files.extend(base.table.list_files().cloned()),
+                Err(error) => inspection.problems.push(error),
+            }
+        }
+        let mut names = BTreeSet::new();
+        files.retain(|file| names.insert(file.name.clone()));
         let mut sizes = BTreeMap::new();
         for key in locations.list_ancestors().chain([key]) {
             sizes.extend(self.store.list_objects(&key.to_files_directory()).await);
         }
+        let source = self.cluster_state.find_shard_restore(key);
+        let is_copying =
+            manifest.is_restoring && matches!(source, Some(RestoreSource::Repository { .. }));
         let verified_files = std::mem::take(&mut inspection.intact_files);
-        for file in manifest.table.list_files() {
-            let result = match verified_files.contains(file) {
+        inspection.uncopied_files.clear();
+        for file in files {
+            let result = match verified_files.contains(&file) {
                 true => Ok(()),
                 false => {
-                    verify_stored_file(&self.store, &locations, file, &sizes, reads_files).await
+                    verify_stored_file(&self.store, &locations, &file, &sizes, reads_files).await
                 }
             };
             match result {
-                Ok(()) => inspection.intact_files.push(file.clone()),
+                Ok(()) => inspection.intact_files.push(file),
+                Err(error) if is_copying && error.kind == ErrorKind::Unavailable => {
+                    inspection.uncopied_files.push(file)
+                }
                 Err(error) => inspection.problems.push(error),
             }
         }
+    }
+
+    /// Verifies the history of `point`, and returns the manifest that precedes it.
+    async fn verify_restore_point(
+        &self,
+        key: ShardKey,
+        point: RestorePoint,
+        reads_history: bool,
+    ) -> Result<Manifest> {
+        let history = find_history(&self.store, key, point).await?;
+        for object in history.iter().filter(|_| reads_history) {
+            let read = (self.store).get_object(&object.path, object.size_bytes as usize);
+            let content = (read.await).ok_or_else(|| create_missing_error(&object.path))?;
+            object.verify_content(&content.value)?;
+        }
+        point.checkpoint.read_manifest(&self.store, key).await
     }
 }
 
@@ -283,6 +324,9 @@ impl fmt::Display for ShardInspection {
         }
         for file in &self.intact_files {
             writeln!(formatter, "file {}: {} bytes", file.name, file.size_bytes)?;
+        }
+        for file in &self.uncopied_files {
+            writeln!(formatter, "file {}: not restored yet", file.name)?;
         }
         for problem in &self.problems {
             writeln!(formatter, "problem: {problem}")?;

@@ -17,6 +17,7 @@ mod fencing;
 mod gateways;
 mod handovers;
 mod hedged_reads;
+mod inspection;
 mod large_writes;
 mod lease;
 mod many_indexes;

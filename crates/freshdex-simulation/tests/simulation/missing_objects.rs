@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use crate::{Fixture, SECOND, Topology, run_directed_with_config};
 
-type Objects = BTreeMap<String, Bytes>;
+pub(crate) type Objects = BTreeMap<String, Bytes>;
 
 const REPAIR_MARKER_SUFFIX: &str = "/repair-pending";
 

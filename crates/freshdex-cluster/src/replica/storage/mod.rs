@@ -25,7 +25,7 @@ pub(super) mod preload;
 mod read_errors;
 pub(crate) mod repository;
 pub(crate) mod restore;
-mod restore_points;
+pub(crate) mod restore_points;
 mod retired_copies;
 pub(super) mod scrubber;
 pub(super) mod shared_collection;
