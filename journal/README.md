@@ -14,6 +14,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [cluster-layout](cluster-layout.md) | The cluster crate's modules, typed messages and TLS between peers |
 | [quarantine](quarantine.md) | A panic in a query, and a batch that cannot be applied |
 | [lost-objects](lost-objects.md) | Telling a lost object from a crash, checksums of uploads, and limits on store requests |
+| [lost-seals](lost-seals.md) | Why an owner asks the coordinator between its PUT and its vote |
 | [cluster-state](cluster-state.md) | Copied and replaced stores, the catalog's version, and the coordinator's lease |
 | [other-stores](other-stores.md) | Azure, Google Cloud and Ceph; the lease under a limit of one write per second and key |
 | [read-timestamps](read-timestamps.md) | Scheduled publications, against the delay of acknowledgements |

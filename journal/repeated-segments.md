@@ -11,7 +11,7 @@
   Code that took the first listed seal for the end now reads the next object, unless the end is recorded.
 - **One lost object can take two segments with it.** A repair needs the operator's confirmation only if no single object explains the gap.
 - **A lost seal admits one PUT of the former owner**, and with repetition either of the two does. More seals do not help, and a clock-free check needs a GET after every PUT.
-  So only an owner whose coordinator was silent for 0.4 s, or has been heard for less than that since, reads the manifest before it votes. The seals still fence without a clock.
+  So only an owner whose coordinator was silent for 0.4 s, or has been heard for less than that since, read the manifest before it voted. That lost writes too, and [lost-seals](lost-seals.md) has replaced it.
 - **The format changes within an epoch**, once the owner has stored a manifest that release 0.2.0 cannot claim.
 - **The interval is a quarter of the median PUT latency beyond 10 ms.** A rule by bytes, with 20 ms below 200 KB, was not built: its modelled p99 at low load is 107 ms.
 - **Repetition pauses for 30 s** when pings queue or a segment takes 0.5 s, because the doubled bytes would halve what a saturated link carries.

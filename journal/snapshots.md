@@ -39,13 +39,15 @@ It covers neither windows, splits nor the repository; the simulation does.
 - *A later definition always fits earlier data, because schemas only grow.* A rebuild breaks that, so a window keeps the replaced definitions.
 - *A freeze has the definition that it was requested with.* It takes the newest one, so a delayed freeze beside a new field gave a snapshot that never opened. The pin now takes
   the definition after the freeze if that has only grown, and otherwise the freeze is repeated. Clones beside new fields and paused nodes stayed red in 2 of 2 runs before, and in 0 of 2 after.
-  The process test has no pauses, so it covers the path but would not have caught the bug.
+  Delaying the freeze alone does not show it: a write must make the shards adopt the field first, as in `clone_opens_although_a_field_is_added_during_its_freeze`.
 - *A wall time needs a sample per minute.* The two clocks differ by a constant between jumps, so one reading per jump suffices.
 - *The clock limit bounds the error of a lost reading.* Claims and renewals raise that limit without storing the catalog. In 1 of 200 random seeds, a short term acknowledged a write at a
   timestamp 3.7 s ahead and stored no reading, so a restore lacked the write. Now the read timestamp of an index with a window stays within 0.4 s of what the *durable* readings give for the
   present. Refusing the times before each election would have made exactly the moments of an outage unrestorable. A reading in the claim would be wrong by the duration of that PUT.
 - *The cluster clock is never behind.* In 2 of 400 seeds, all monotonic clocks stopped and that reading was lost too, so a restore had a write that was sent later. While an index has a window, each node now adds to its
   cluster clock what its own wall clock gains in one step. Comparing with the catalog's readings instead would let one wrong wall clock advance the cluster clock forever.
+- *That rule can start with the durable catalog.* If all clocks stopped while the first index with a history was being created, the coordinator had taken its reading and did not follow its wall clock yet.
+  With the next reading lost, a restore had a write that was sent 3 s later. The coordinator now follows from its own decision on, and every node always keeps the wall clock's last offset.
 - *An abandoned clone's snapshot expires two minutes after its end.* In 2 of 200 seeds, whose wall clocks are wrong by up to a day, its pin remained. It now also expires if its end is that far in the future.
 
 ## Measurements

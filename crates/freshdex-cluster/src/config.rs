@@ -28,9 +28,9 @@ pub struct NodeConfig {
     /// It is off because it doubles the WAL's PUTs; turn it on for such shards on a store with a long latency tail.
     /// See `journal/wal-policy.md`.
     pub duplicates_wal_puts: bool,
-    /// An owner that has not heard its coordinator reads the manifest before it votes, in case a seal is lost. A test
-    /// clears it to show that the seals fence by themselves.
-    pub confirms_epochs_after_silence: bool,
+    /// An owner confirms its epoch between each PUT of a segment and its votes, in case a seal is lost. A test clears it
+    /// to show that the seals fence by themselves.
+    pub confirms_stored_segments: bool,
     /// A shard's memtables are frozen at this size, and writes slow down at six times this size.
     pub freeze_bytes: u64,
     /// Writes are refused while the memtables of all replicas on this node exceed this size.
@@ -85,7 +85,7 @@ impl Default for NodeConfig {
             min_sharing_shard_count: 5,
             min_pooling_index_count: 16,
             duplicates_wal_puts: false,
-            confirms_epochs_after_silence: true,
+            confirms_stored_segments: true,
             freeze_bytes: 128 << 20,
             max_unflushed_bytes: 8 << 30,
             max_replica_count: MIN_REPLICA_LIMIT,

@@ -47,7 +47,7 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
 
 /// The names of the messages' variants.
-pub(crate) const MESSAGE_TYPES: [&str; 20] = [
+pub(crate) const MESSAGE_TYPES: [&str; 22] = [
     "Report",
     "Publication",
     "Extension",
@@ -68,6 +68,8 @@ pub(crate) const MESSAGE_TYPES: [&str; 20] = [
     "Relay",
     "Request",
     "Reply",
+    "EpochQuery",
+    "EpochAnswer",
 ];
 
 /// No random fault selects it, because the random workloads have no large reply.

@@ -79,7 +79,7 @@ async fn run_scenario(
         write_timeout: Duration::from_secs(random.choose_element(&[3, 10])),
         duplicates_wal_puts,
         min_pooling_index_count: if seed % 19 < 8 { 1 } else { usize::MAX },
-        confirms_epochs_after_silence: seed % 17 < 11,
+        confirms_stored_segments: seed % 17 < 11,
         min_sharing_shard_count: if seed % 13 < 7 { 2 } else { usize::MAX },
         ..create_node_config()
     };

@@ -150,6 +150,8 @@ pub struct SegmentUpload {
     /// A claimant may store the segment's fragments in place of a seal. Unlike a seal, that object is collected, so
     /// [`UploadOutcome::Stored`] counts only if the manifest does not record the epoch's end afterward.
     pub has_fragments: bool,
+    /// The object can make the preceding segment durable too.
+    pub repeats_predecessor: bool,
     is_duplicated: bool,
 }
 
@@ -388,6 +390,7 @@ impl WalWriter {
             path: position.to_path(&self.directory),
             content,
             has_fragments: self.last_pooled_position == Some(position),
+            repeats_predecessor: (self.uploads.back()).is_some_and(|last| last.repeats_predecessor),
             is_duplicated: self.duplicates_puts,
         }
     }

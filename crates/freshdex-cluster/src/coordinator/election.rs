@@ -65,6 +65,8 @@ struct Contention {
 pub(crate) struct Candidate {
     host: Arc<CoordinatorHost>,
     coordinator: Option<Coordinator>,
+    /// The highest in a state or a heartbeat.
+    pub(crate) newest_term: u64,
     observer: LeaseObserver,
     registry: Registry,
     round: ElectionRound,
@@ -98,6 +100,7 @@ impl Candidate {
         let process_ids = predecessor_ids.into_iter().chain([context.node_id]);
         Self {
             coordinator: None,
+            newest_term: 0,
             observer: LeaseObserver::new(context.lease_now, process_ids.collect())
                 .with_key_write_interval(host.control_store.get_key_write_interval()),
             registry: Registry::new(host.clone()),
@@ -138,6 +141,7 @@ impl Candidate {
     }
 
     fn observe_term(&mut self, context: &Context, term: u64) {
+        self.newest_term = self.newest_term.max(term);
         if self
             .coordinator
             .as_ref()

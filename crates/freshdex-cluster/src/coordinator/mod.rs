@@ -9,6 +9,7 @@ mod collector;
 mod confirmation;
 mod departures;
 mod election;
+mod epoch_queries;
 mod exclusions;
 mod health;
 pub(crate) mod heartbeat;
@@ -99,7 +100,7 @@ pub(crate) struct Coordinator {
     host: Arc<CoordinatorHost>,
 
     /// The state as decided. Reports are judged by it at once; other nodes see it only when it is durable.
-    state: ClusterState,
+    pub(crate) state: ClusterState,
     renewal: LeaseRenewal,
     /// The predecessor served no read timestamp above it.
     term_start: Timestamp,

@@ -20,7 +20,7 @@ use crate::coordinator::{
 };
 use crate::gateway::Gateway;
 use crate::gateway::write::{PAUSE_REFUSAL_PERIOD, WriteDispatcher};
-use crate::replica::{AddressedEvent, ReplicaHost, ReplicaSet, request_takeovers};
+use crate::replica::{AddressedEvent, EpochMessage, ReplicaHost, ReplicaSet, request_takeovers};
 use crate::rpc::{Body, Context, NotificationKind};
 use crate::timings::TIMINGS;
 
@@ -136,7 +136,8 @@ impl ControlLoop {
     fn advance_time(&mut self, now: Time) {
         let gap = now.saturating_sub(self.context.now);
         self.context.now = now;
-        self.context.follow_wall_clock();
+        let coordinator = self.candidate.get_coordinator();
+        (self.context).follow_wall_clock(coordinator.map(|coordinator| &coordinator.state));
         self.context.median_put_latency = self.store.get_median_put_latency();
         self.context.lease_now = self.context.runtime.get_lease_time();
         if gap > MIN_REMOVAL_PAUSE {
@@ -255,6 +256,15 @@ impl ControlLoop {
             }
             ControlMessage::Replication(replication) => {
                 self.replicas.receive_replication(context, replication)
+            }
+            ControlMessage::Epoch(EpochMessage::Query { id, epochs }) => {
+                if let Some(coordinator) = self.candidate.get_coordinator() {
+                    coordinator.answer_epoch_query(context, from, id, &epochs);
+                }
+            }
+            ControlMessage::Epoch(message) => {
+                let newest_term = self.candidate.newest_term;
+                (self.replicas).receive_epoch_message(context, from, message, newest_term);
             }
             ControlMessage::Coordination(message) => {
                 self.handle_coordination_message(from, message)
@@ -393,10 +403,6 @@ impl ControlLoop {
         timing: Timing,
     ) {
         if publication.get_term() == self.context.state.term {
-            if timing.validity.is_some() {
-                (self.replicas.host.coordinator_contact.lock())
-                    .record_publication(self.context.lease_now);
-            }
             (self.heartbeat).receive_publication(&mut self.context, publication, routing, timing);
             for index_id in self.heartbeat.subscriber.written_index_ids.drain(..) {
                 self.replicas.wake_index(index_id);

@@ -5,7 +5,7 @@ use freshdex_core::Result;
 
 use crate::commit::{BatchResults, GatewayStatuses, ParticipantMessage};
 use crate::coordinator::CoordinationMessage;
-use crate::replica::{Replication, StreamMessage};
+use crate::replica::{EpochMessage, Replication, StreamMessage};
 use crate::rpc::{Body, Header, Message, NotificationKind, PathMessage};
 
 #[derive(Debug)]
@@ -17,6 +17,7 @@ pub(super) enum ControlMessage {
     Stream(StreamMessage),
     Replication(Replication),
     Coordination(CoordinationMessage),
+    Epoch(EpochMessage),
 }
 
 impl ControlMessage {
@@ -29,6 +30,7 @@ impl ControlMessage {
             NotificationKind::Stream => body.decode_value().map(Self::Stream),
             NotificationKind::Replication => body.decode_value().map(Self::Replication),
             NotificationKind::Coordination => body.decode_value().map(Self::Coordination),
+            NotificationKind::Epoch => body.decode_value().map(Self::Epoch),
         }
     }
 }
@@ -47,6 +49,7 @@ pub fn get_message_type(encoded: &Bytes) -> Result<&'static str> {
         ControlMessage::Stream(message) => message.into(),
         ControlMessage::Replication(_) => "Replication",
         ControlMessage::Coordination(message) => message.into(),
+        ControlMessage::Epoch(message) => message.into(),
     })
 }
 

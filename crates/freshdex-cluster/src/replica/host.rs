@@ -10,7 +10,7 @@ use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_query::CandidateCache;
 use freshdex_runtime::{QueryScheduler, Runtime, Time};
 use freshdex_shard::Priority;
-use freshdex_wal::Store;
+use freshdex_wal::{Epoch, Store};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -23,7 +23,6 @@ use super::pool_recovery::PoolReads;
 use super::quarantine::ApplyMarker;
 use super::recovery_progress::TableFetches;
 use super::retained_snapshots::RetainedSnapshots;
-use super::segment_upload::CoordinatorContact;
 use super::stall::StallMonitor;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
@@ -73,7 +72,8 @@ pub(crate) struct ReplicaHost {
     pub(super) candidate_cache: Mutex<CandidateCache>,
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
-    pub coordinator_contact: Mutex<CoordinatorContact>,
+    /// Per open replica, the last epoch whose takeover has begun to seal the earlier ones.
+    pub(super) sealing_epochs: Mutex<BTreeMap<ShardKey, Epoch>>,
     pub(super) pool_reads: PoolReads,
     pub(super) requirement_reads: RequirementReads,
     pub(super) stall_monitor: Mutex<StallMonitor>,
@@ -127,7 +127,7 @@ impl ReplicaHost {
             ),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
-            coordinator_contact: Mutex::default(),
+            sealing_epochs: Mutex::default(),
             pool_reads: PoolReads::default(),
             requirement_reads: RequirementReads::default(),
             stall_monitor: Mutex::default(),

@@ -352,6 +352,7 @@ impl Replica {
             }
             (
                 ReplicaEvent::Uploaded(_)
+                | ReplicaEvent::ConfirmationNeeded(..)
                 | ReplicaEvent::SharedUploadEnded(_)
                 | ReplicaEvent::Pool(..)
                 | ReplicaEvent::Applied(_)

@@ -16,7 +16,7 @@ use super::engine::Engine;
 use super::lifecycle::Replica;
 use super::log_policy::LogPolicy;
 use super::owner::Owner;
-use super::segment_upload::store_segment;
+use super::segment_upload::{SegmentMembers, store_segment};
 use super::shared_logs::find_member;
 use super::{EventSender, ReplicaEvent, ReplicaSet};
 use crate::catalog::ShardKey;
@@ -38,6 +38,7 @@ pub(super) struct LogPool {
     policy: LogPolicy,
     events: EventSender,
     uploads: BTreeMap<LogPosition, TaskHandle>,
+    members: SegmentMembers,
     /// The uploads of the segments that an owner has left behind.
     abandoned_segments: BTreeMap<(ShardKey, LogPosition), TaskHandle>,
 }
@@ -122,6 +123,7 @@ impl ReplicaSet {
                 policy: LogPolicy::for_pool(context),
                 events: EventSender::new(context, &self.host, key),
                 uploads: BTreeMap::new(),
+                members: SegmentMembers::default(),
                 abandoned_segments: BTreeMap::new(),
             });
         }
@@ -185,6 +187,7 @@ impl ReplicaSet {
                     epoch,
                 ))
             }));
+            let members = pool.members.add_segment(&segment, members);
             let (events, id, position) = (pool.events.clone(), pool.writer.id, segment.position);
             let upload = context.runtime.spawn(Executor::Control, async move {
                 let event = match store_segment(&events.host, segment, &members).await {

@@ -8,6 +8,7 @@ pub(crate) mod disk_comparison;
 pub(crate) mod doc_value_request;
 mod early_log;
 mod engine;
+mod epoch_confirmation;
 pub(crate) mod export;
 pub(crate) mod flush_comparison;
 mod handover;
@@ -52,10 +53,13 @@ use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result, ShardId};
 use freshdex_runtime::Time;
 use freshdex_wal::{LogPosition, PoolId};
+use tokio::sync::oneshot;
 
 use self::cache_cleanup::CacheCleaner;
 use self::deferred_requests::{DeferredMessages, DeferredRequests};
 use self::engine::ApplyProgress;
+use self::epoch_confirmation::EpochConfirmation;
+pub(crate) use self::epoch_confirmation::{EpochMessage, ShardEpochs, Witnesses};
 pub(crate) use self::host::ReplicaHost;
 use self::lifecycle::Replica;
 use self::log_pool::{LogPool, PoolEvent};
@@ -67,7 +71,7 @@ use self::pool_recovery::PoolCollector;
 use self::recovery::{OpenStorage, Takeover};
 use self::schedule::PollSchedule;
 use self::shared_logs::{SharedLog, SharedUpload};
-use crate::catalog::{ClusterState, IndexState, ShardKey};
+use crate::catalog::{ClusterState, IndexState, NodeId, ShardKey};
 use crate::commit::history::History;
 use crate::commit::{
     Batch, BatchId, BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage,
@@ -86,6 +90,8 @@ pub(crate) enum ReplicaEvent {
     /// A standby cannot continue from its open table, and opens the newest manifest instead.
     CatchUpFailed(Error),
     TakenOver(Box<Takeover>),
+    /// A segment of these epochs is stored. Concerns the node, whichever shard it is addressed to.
+    ConfirmationNeeded(ShardEpochs, oneshot::Sender<()>),
     Uploaded(LogPosition),
     /// Concerns the index, whichever shard it is addressed to.
     SharedUploadEnded(SharedUpload),
@@ -180,6 +186,7 @@ pub(crate) struct ReplicaSet {
     cache_cleaner: CacheCleaner,
     deferred_requests: DeferredRequests,
     deferred_messages: DeferredMessages,
+    epoch_confirmation: EpochConfirmation,
 }
 
 impl ReplicaSet {
@@ -200,6 +207,7 @@ impl ReplicaSet {
             cache_cleaner,
             deferred_requests: DeferredRequests::default(),
             deferred_messages: DeferredMessages::default(),
+            epoch_confirmation: EpochConfirmation::default(),
         }
     }
 
@@ -227,6 +235,7 @@ impl ReplicaSet {
         for (key, mut replica) in Vec::from_iter(self.replicas.extract_if(.., is_removed)) {
             tracing::info!(shard = ?key, "closing replica");
             replica.close_engine(context);
+            self.host.sealing_epochs.lock().remove(&key);
             self.schedule.remove_replica(key);
             self.backlogged_keys.remove(&key);
             self.update_log_member(context, key);
@@ -303,6 +312,7 @@ impl ReplicaSet {
         }
         self.poll_shared_logs(context);
         self.poll_pool(context);
+        self.epoch_confirmation.poll_queries(context);
         self.pool_collector.poll_collector(context, &self.host);
         context.poll_deadline(self.schedule.get_next_time(context.now));
         self.cache_cleaner.poll_cleaner(context, &self.host);
@@ -392,6 +402,9 @@ impl ReplicaSet {
         } = event;
         if let ReplicaEvent::Pool(id, event) = event {
             return self.handle_pool_event(context, id, event);
+        }
+        if let ReplicaEvent::ConfirmationNeeded(epochs, confirmation) = event {
+            return (self.epoch_confirmation).start_query(context, epochs, confirmation);
         }
         if let ReplicaEvent::SharedUploadEnded(upload) = event {
             return self.complete_shared_upload(context, key.index_id, upload);
@@ -537,6 +550,16 @@ impl ReplicaSet {
                 }
             }
         }
+    }
+
+    pub(crate) fn receive_epoch_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        message: EpochMessage,
+        newest_term: u64,
+    ) {
+        (self.epoch_confirmation).receive_message(context, &self.host, from, message, newest_term);
     }
 
     pub(crate) fn receive_replication(&mut self, context: &Context, replication: Replication) {

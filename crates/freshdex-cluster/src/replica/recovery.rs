@@ -167,6 +167,12 @@ pub(super) async fn take_over_shard(
         .as_ref()
         .map(|replica| replica.manifest.clone())
         .unwrap_or_default();
+    // The former owner must stop voting before any seal is read or written here, unless it sends that seal itself.
+    let start_sealing = || _ = host.sealing_epochs.lock().insert(key, epoch);
+    let tail = replica.as_ref().and_then(|replica| replica.tail.clone());
+    if tail.is_none() {
+        start_sealing();
+    }
     prefetch_pool(host, &installed);
     let mut object = ManifestObject::new(store, &index, key);
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
@@ -181,6 +187,9 @@ pub(super) async fn take_over_shard(
     );
     let read_early = async { replica.as_ref()?.read_early_log(events, store, epoch).await };
     let (claim, early_log) = futures::join!(claim, read_early);
+    if !matches!(tail.as_ref().and_then(TailReceiver::peek), Some(Ok(_))) {
+        start_sealing();
+    }
     let is_handed_over = (early_log.as_ref()).is_some_and(EarlyLog::is_sealed);
     let may_have_pool =
         host.endpoint.state.load().indexes.len() >= host.config.min_pooling_index_count;

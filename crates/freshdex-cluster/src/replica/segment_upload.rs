@@ -1,59 +1,56 @@
 //! Decides whether a stored WAL object makes its segment durable.
 //!
-//! The seals of a later owner refuse the PUT, but one lost seal would admit it. So a node that may have missed its
-//! replacement also reads the manifest before it votes. See `journal/repeated-segments.md`.
+//! The seals of a later owner refuse the PUT, but one lost seal would admit it. So after the PUT's reply, the other
+//! nodes ([`super::epoch_confirmation`]) or the manifest must show that nobody has sealed the epoch.
 
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::{Error, Result};
-use freshdex_runtime::{Executor, Time};
+use freshdex_runtime::Executor;
 use freshdex_wal::store::RequestClass;
 use freshdex_wal::{
     Epoch, POOLS_DIRECTORY, SegmentUpload, UploadOutcome, create_link_marker, is_link_size,
 };
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
+use tokio::sync::oneshot;
 
 use super::storage::manifest::{Manifest, ManifestObject, get_manifest_path};
-use super::{EventSender, OPERATION_RETRY_DELAY, ReplicaHost};
-use crate::timings::TIMINGS;
+use super::{EventSender, OPERATION_RETRY_DELAY, ReplicaEvent, ReplicaHost};
 
 /// An upload that takes longer ends the epoch. The store may never accept the segment, and a seal in its place aborts
 /// its batches, whose requests have timed out, and lets later ones commit.
 const SEGMENT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
-const MAX_PUBLICATION_GAP: Duration = TIMINGS.coordinator_silence_limit;
+/// The manifests are read if the other nodes have not confirmed the epochs by then. Writes wait for a silent coordinator
+/// anyway, but not for a silent voter.
+const COORDINATOR_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+const VOTER_ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
 
-/// The last series of publications within the coordinator's lease that had no gap, on the lease clock.
+/// The epochs of the last segment of a log that several shards write.
 #[derive(Default)]
-pub(crate) struct CoordinatorContact {
-    first_time: Time,
-    last_time: Time,
-}
+pub(super) struct SegmentMembers(Vec<(EventSender, Epoch)>);
 
-impl CoordinatorContact {
-    pub(crate) fn record_publication(&mut self, now: Time) {
-        if now > self.last_time + MAX_PUBLICATION_GAP {
-            self.first_time = now;
+impl SegmentMembers {
+    /// Returns the epochs that wait for `segment`: its own `members`, and those of a segment that it repeats.
+    pub(super) fn add_segment(
+        &mut self,
+        segment: &SegmentUpload,
+        mut members: Vec<(EventSender, Epoch)>,
+    ) -> Vec<(EventSender, Epoch)> {
+        let previous = std::mem::replace(&mut self.0, members.clone());
+        if segment.repeats_predecessor {
+            members.extend(previous);
+            members.sort_by_key(|(events, epoch)| (events.key, *epoch));
+            members.dedup_by_key(|(events, epoch)| (events.key, *epoch));
         }
-        self.last_time = now;
+        members
     }
-
-    /// The publications that were queued during a pause arrive at once, and can precede a newer state.
-    fn is_state_current(&self, now: Time) -> bool {
-        now <= self.last_time + MAX_PUBLICATION_GAP
-            && self.last_time >= self.first_time + MAX_PUBLICATION_GAP
-    }
-}
-
-/// Returns whether the node would know by now if an epoch of its shards had been replaced.
-fn has_current_state(host: &ReplicaHost) -> bool {
-    !host.config.confirms_epochs_after_silence
-        || (host.coordinator_contact.lock()).is_state_current(host.runtime.get_lease_time())
 }
 
 /// Returns whether `segment` is stored for `members`, which are the epochs that wait for it. Otherwise they must end,
-/// and later owners decide that.
+/// and later owners decide that. If only some of them may have been sealed, those are fenced before it returns.
 pub(super) async fn store_segment(
     host: &ReplicaHost,
     segment: SegmentUpload,
@@ -68,14 +65,10 @@ pub(super) async fn store_segment(
     let upload = async {
         match segment.upload_segment(&host.control_store).await {
             UploadOutcome::Stored if has_fragments && has_ended_epoch(members).await => false,
-            UploadOutcome::Stored if has_current_state(host) => true,
-            UploadOutcome::Stored => tokio::select! {
-                biased;
-                is_confirmed = confirm_without_report(host, members, is_pooled) => is_confirmed,
-                () = wait_for_current_state(host) => true,
-            },
+            UploadOutcome::Stored if !host.config.confirms_stored_segments => true,
+            UploadOutcome::Stored => confirm_stored_segment(host, members, is_pooled).await,
             UploadOutcome::ReadBack if is_pooled => {
-                confirm_without_report(host, members, true).await
+                list_unconfirmed_members(members, true).await.is_empty()
             }
             UploadOutcome::ReadBack => confirm_epochs(members).await,
             UploadOutcome::Fenced => false,
@@ -108,29 +101,63 @@ pub(super) async fn store_segment(
     is_stored
 }
 
-async fn wait_for_current_state(host: &ReplicaHost) {
-    while !has_current_state(host) {
-        host.runtime.sleep(TIMINGS.heartbeat_interval).await;
+/// Fences the `members` whose seal can have preceded this call. Returns `false` if those are all.
+async fn confirm_stored_segment(
+    host: &ReplicaHost,
+    members: &[(EventSender, Epoch)],
+    is_pooled: bool,
+) -> bool {
+    let Some((events, _)) = members.first() else {
+        return true;
+    };
+    let (cluster_version, coordinator) = {
+        let state = host.endpoint.state.load();
+        (state.get_cluster_version(), state.coordinator)
+    };
+    let read_manifests = async {
+        let unconfirmed = list_unconfirmed_members(members, is_pooled).await;
+        (unconfirmed.iter()).for_each(|events| events.send_event(ReplicaEvent::Fenced));
+        unconfirmed.len() < members.len()
+    };
+    if cluster_version < ClusterVersion::V4 {
+        return read_manifests.await;
+    }
+    let (sender, confirmation) = oneshot::channel();
+    let epochs = members.iter().map(|(events, epoch)| (events.key, *epoch));
+    events.send_event(ReplicaEvent::ConfirmationNeeded(epochs.collect(), sender));
+    let read_after_timeout = async {
+        let timeout = match coordinator == host.endpoint.member.id {
+            true => VOTER_ANSWER_TIMEOUT,
+            false => COORDINATOR_ANSWER_TIMEOUT,
+        };
+        host.runtime.sleep(timeout).await;
+        read_manifests.await
+    };
+    tokio::select! {
+        biased;
+        Ok(()) = confirmation => true,
+        is_confirmed = read_after_timeout => is_confirmed,
     }
 }
 
 /// Can be cancelled, because it reports no failure. With `fails_fast`, an unreadable manifest counts as a replaced one,
 /// so that it delays no other index.
-async fn confirm_without_report(
-    host: &ReplicaHost,
+async fn list_unconfirmed_members(
     members: &[(EventSender, Epoch)],
     fails_fast: bool,
-) -> bool {
-    loop {
-        let checks = members
-            .iter()
-            .map(|(events, epoch)| is_newest_epoch(events, *epoch));
-        match try_join_all(checks).await {
-            Ok(results) => return !results.contains(&false),
-            Err(_) if fails_fast => return false,
-            Err(_) => host.runtime.sleep(OPERATION_RETRY_DELAY).await,
+) -> Vec<&EventSender> {
+    let checks = members.iter().map(|(events, epoch)| async move {
+        loop {
+            match is_newest_epoch(events, *epoch).await {
+                Ok(is_newest) => return (!is_newest).then_some(events),
+                // The replicas of a deleted index are closed.
+                Err(_) if events.host.find_index(events.key).is_err() => return None,
+                Err(_) if fails_fast => return Some(events),
+                Err(_) => events.host.runtime.sleep(OPERATION_RETRY_DELAY).await,
+            }
         }
-    }
+    });
+    join_all(checks).await.into_iter().flatten().collect()
 }
 
 async fn confirm_epochs(members: &[(EventSender, Epoch)]) -> bool {

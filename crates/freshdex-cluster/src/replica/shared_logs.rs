@@ -12,7 +12,7 @@ use freshdex_wal::{Epoch, LogPosition, SharedLogId, SharedLogWriter};
 
 use super::lifecycle::Replica;
 use super::owner::Owner;
-use super::segment_upload::store_segment;
+use super::segment_upload::{SegmentMembers, store_segment};
 use super::{EventSender, ReplicaEvent, ReplicaSet};
 use crate::catalog::{ShardKey, get_index_directory};
 use crate::metrics::Counter;
@@ -26,6 +26,7 @@ pub(super) struct SharedLog {
     /// The earliest time at which a member needs a section.
     deadline: Time,
     uploads: BTreeMap<LogPosition, TaskHandle>,
+    members: SegmentMembers,
 }
 
 /// The end of the upload of a shared log's object.
@@ -75,6 +76,7 @@ impl ReplicaSet {
                     ),
                     deadline: Time::MAX,
                     uploads: BTreeMap::new(),
+                    members: SegmentMembers::default(),
                 });
             let link =
                 log.writer
@@ -122,6 +124,7 @@ impl ReplicaSet {
                 }
             }
             context.metrics.add_count(Counter::WalSegments, 1);
+            let members = log.members.add_segment(&segment, members);
             let (log_id, position) = (log.writer.get_log_id(), segment.position);
             let events = EventSender::new(
                 context,

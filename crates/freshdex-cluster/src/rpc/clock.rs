@@ -25,11 +25,11 @@ impl ClusterClock {
         self.last_micros
     }
 
-    /// Adds the time for which the monotonic clock has stopped since the last call, if both calls have `wall_micros`.
-    pub(crate) fn follow_wall_clock(&mut self, now: Time, wall_micros: Option<u64>) {
-        let current = wall_micros.map(|micros| micros as i64 - now.as_micros() as i64);
-        let previous = std::mem::replace(&mut self.wall_offset_micros, current);
-        if let Some((current, previous)) = current.zip(previous)
+    /// Adds the time for which the monotonic clock has stopped since the last call, if `counts_stops`.
+    pub(crate) fn follow_wall_clock(&mut self, now: Time, wall_micros: u64, counts_stops: bool) {
+        let current = wall_micros as i64 - now.as_micros() as i64;
+        if let Some(previous) = self.wall_offset_micros.replace(current)
+            && counts_stops
             && current - previous >= MIN_WALL_STEP_MICROS
         {
             self.offset_micros += current - previous;

@@ -145,10 +145,12 @@ impl Context {
     }
 
     /// While an index has a history, a stopped monotonic clock must not give later writes the timestamps of earlier times.
-    pub(crate) fn follow_wall_clock(&mut self) {
-        let has_history = self.state.retention.wall_clock.has_readings();
-        let wall_micros = has_history.then(|| self.runtime.get_wall_clock_micros());
-        self.clock.follow_wall_clock(self.now, wall_micros);
+    /// That holds from the first reading on, which is in the coordinator's `decided_state` before any node can know it.
+    pub(crate) fn follow_wall_clock(&mut self, decided_state: Option<&ClusterState>) {
+        let mut states = decided_state.into_iter().chain([&*self.state]);
+        let has_history = states.any(|state| state.retention.wall_clock.has_readings());
+        let wall_micros = self.runtime.get_wall_clock_micros();
+        (self.clock).follow_wall_clock(self.now, wall_micros, has_history);
     }
 
     pub(crate) fn observe_clock(&mut self, micros: u64) {

@@ -107,13 +107,14 @@ pub(crate) enum NotificationKind {
     Stream,
     Replication,
     Coordination,
+    Epoch,
 }
 
 impl NotificationKind {
     fn get_lane(self) -> Lane {
         match self {
             // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
-            Self::Path | Self::Coordination => Lane::Coordination,
+            Self::Path | Self::Coordination | Self::Epoch => Lane::Coordination,
             Self::Participant | Self::GatewayStatuses | Self::BatchResults | Self::Stream => {
                 Lane::Write
             }

@@ -213,3 +213,37 @@ fn catalog_changes_and_new_fields_end_during_a_store_outage() {
         Ok(())
     });
 }
+
+/// Stands for nodes with a fraction of a core, on which the merge of a large mapping starves the control loop.
+#[test]
+#[should_panic(expected = "OutcomeUnknown")]
+fn known_issue_coordinator_that_is_starved_during_a_mapping_change_is_replaced() {
+    run_directed(1, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        for node in cluster.list_gateways() {
+            (node.process).set_pool_delay(Pool::Catalog, 3 * SECOND);
+        }
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![fixture.workload.index.definition.name.clone()],
+            mappings_json: r#"{"properties": {"added": {"type": "long"}}}"#.to_owned(),
+        };
+        let gateway = (fixture.list_nodes_except(&fixture.find_coordinator())).remove(0);
+        let request = gateway.call_node(|node| async move { node.change_catalog(change).await });
+        let starve_coordinators = async {
+            loop {
+                sleep(SECOND / 2).await;
+                for node in cluster.list_gateways() {
+                    if node.is_coordinator() && !node.process.is_paused() {
+                        node.process.pause_process(2 * SECOND);
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = request => ensure!(result == Some(Ok(())), "{result:?}"),
+            () = starve_coordinators => {}
+        }
+        Ok(())
+    });
+}

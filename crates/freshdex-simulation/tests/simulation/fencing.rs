@@ -29,7 +29,7 @@ fn run_directed(
     scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
 ) {
     let config = NodeConfig {
-        confirms_epochs_after_silence: false,
+        confirms_stored_segments: false,
         ..create_node_config()
     };
     run_directed_with_config(seed_count, topology, &config, scenario);

@@ -1,9 +1,15 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use freshdex_cluster::Node;
+use freshdex_core::IndexDefinition;
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::mapping::{RebuildAction, parse_index_definition};
+use freshdex_core::schema::rebuild::RebuildOutcome;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::runner::run_long_simulation;
 use freshdex_simulation::snapshots::{
@@ -11,6 +17,7 @@ use freshdex_simulation::snapshots::{
 };
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_simulation::workload::Workload;
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::random_faults::read_configured_seed_count;
@@ -140,7 +147,8 @@ fn deleted_index_is_restored_with_its_last_writes() {
 fn fail_catalog_uploads(workload: &Workload, duration: Duration) {
     workload.cluster.store.add_rule(duration, |request| {
         let is_catalog = request.is_control && request.object_kind == ObjectKind::Other;
-        (is_catalog && request.method == Method::Put).then_some(StoreFault::Fail)
+        (is_catalog && request.shard_id.is_none() && request.method == Method::Put)
+            .then_some(StoreFault::Fail)
     });
 }
 
@@ -216,6 +224,142 @@ fn restore_lacks_the_writes_sent_after_an_unrecorded_clock_stop() {
             let name = operator.restore_time(restored_time).await?;
             operator.check_copy(&name).await
         })
+    });
+}
+
+/// The clocks stop at each step of the creation of the first index with a history. No later reading is stored.
+#[test]
+fn restore_lacks_the_writes_sent_after_a_clock_stop_at_the_start_of_the_first_history() {
+    let restore_count = AtomicUsize::new(0);
+    assert_seeds_pass(24, |seed| {
+        run_long_simulation(seed, async |random| {
+            let mut operator = Operator::start_synchronized_cluster(random).await?;
+            let cluster = operator.workload.cluster.clone();
+            let definition = IndexDefinition {
+                history_retention: Some(3600 * SECOND),
+                ..IndexDefinition::clone(&operator.workload.index.definition)
+            };
+            operator.delete_index(&definition.name).await?;
+            sleep(SECOND).await;
+            let gateway = cluster.choose_gateway().await;
+            drop(gateway.call_node(|node| async move { node.create_index(definition).await }));
+            sleep(SECOND / 100 * seed as u32).await;
+
+            fail_catalog_uploads(&operator.workload, 9 * SECOND);
+            for node in cluster.list_gateways() {
+                node.process.pause_with_stopped_clock(6 * SECOND);
+            }
+            sleep(4 * SECOND).await;
+            let restored_time = Instant::now();
+            sleep(3 * SECOND).await;
+            let write = tokio::spawn(operator.workload.send_write(&gateway));
+            sleep(SECOND).await;
+            cluster.kill_all_nodes();
+            if !write.await? {
+                return Ok(());
+            }
+
+            (0..3).for_each(|machine| cluster.start_node(machine));
+            cluster.wait_until_green().await?;
+            let name = operator.get_original_name();
+            let find_index = |node: Arc<Node>| async move { node.find_index(&name).await };
+            operator.workload.index = operator.call_gateway(find_index).await?;
+            let gateway = cluster.choose_gateway().await;
+            let receipts = operator.workload.read_receipts(&gateway, 0).await?;
+            let name = operator.restore_time(restored_time).await?;
+            operator.check_copy(&name).await?;
+            restore_count.fetch_add(1, Relaxed);
+            operator.workload.check_with_receipts(&receipts)
+        })
+    });
+    assert!(
+        restore_count.into_inner() > 0,
+        "incomplete schedule: no write succeeded"
+    );
+}
+
+/// The freeze is delayed until a write has made the shards adopt the new schema.
+#[test]
+fn clone_opens_although_a_field_is_added_during_its_freeze() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let operator = Operator::create(&fixture.workload).await?;
+        let (original, coordinator) = (operator.get_original_name(), fixture.find_coordinator());
+        let machines = fixture.workload.cluster.list_machines();
+        fixture.block_messages(
+            &[coordinator.process.machine],
+            &machines,
+            "Prepare",
+            4 * SECOND,
+        );
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![original.clone()],
+            mappings_json: json!({"properties": {"added": {"type": "long"}}}).to_string(),
+        };
+        let add_field = async {
+            sleep(SECOND * 3 / 2).await;
+            let send_change = |node: Arc<Node>| async move { node.change_catalog(change).await };
+            operator.call_gateway(send_change).await?;
+            let gateway = &fixture.list_nodes_except(&coordinator)[0];
+            ensure!(
+                fixture.workload.send_write(gateway).await,
+                "the write failed"
+            );
+            Ok(())
+        };
+        futures::try_join!(operator.clone_index(&original), add_field)?;
+        operator.check_all_copies().await
+    });
+}
+
+/// Each start or end of a rebuild during the freeze makes the snapshot repeat that.
+#[test]
+#[should_panic(expected = "the snapshot has not ended")]
+fn known_issue_snapshot_waits_while_rebuilds_start_and_end() {
+    run_directed(1, TOPOLOGY, async |fixture| {
+        let operator = Operator::create(&fixture.workload).await?;
+        let describe_index = |field_type| {
+            json!({"mappings": {"properties": {"price": {"type": field_type}}}}).to_string()
+        };
+        let definition = parse_index_definition("rebuilt", describe_index("long").as_bytes())?;
+        let create = |node: Arc<Node>| async move { node.create_index(definition).await };
+        operator.call_gateway(create).await?;
+        (fixture.workload.cluster.store).add_rule(20 * SECOND, |request| {
+            let is_flush =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::Manifest);
+            is_flush.then_some(StoreFault::DelayRequest(SECOND))
+        });
+        let rebuilds = fixture.owner.call_node(move |node| async move {
+            for task_number in 0..100 {
+                let index = node.find_index("rebuilt").await?;
+                let action = match &index.definition.schema.pending_mapping {
+                    Some(pending) => {
+                        RebuildAction::Abort(pending.version, RebuildOutcome::Cancelled)
+                    }
+                    None => RebuildAction::Start {
+                        task_number,
+                        request_json: describe_index(
+                            ["keyword", "double"][task_number as usize % 2],
+                        ),
+                    },
+                };
+                let change = CatalogChange::Rebuild {
+                    index_id: index.id,
+                    action,
+                    now_millis: 0,
+                };
+                // The rebuild may have completed meanwhile.
+                _ = node.change_catalog(change).await;
+            }
+            Ok::<_, freshdex_core::Error>(())
+        });
+        tokio::select! {
+            biased;
+            result = operator.take_snapshot(STORE_REPOSITORY, "rebuilt") => result.map(drop),
+            result = rebuilds => {
+                result.context("the gateway was killed")??;
+                anyhow::bail!("the snapshot has not ended during 100 changes")
+            }
+        }
     });
 }
 

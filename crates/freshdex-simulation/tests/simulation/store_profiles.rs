@@ -102,6 +102,20 @@ fn drain_fails_no_write_and_pauses_them_no_longer_than_a_crash() {
 }
 
 #[test]
+#[should_panic(expected = "a move paused writes for")]
+fn known_issue_move_of_a_shard_pauses_writes_for_a_second_with_the_key_limit() {
+    run_on_store(2, 3, KEY_LIMIT, async |fixture| {
+        sleep(5 * SECOND).await;
+        let victim = (fixture.list_nodes_except(&fixture.find_coordinator())).remove(0);
+        let drain = victim.call_node(|node| async move { node.drain_node().await });
+        let pause = fixture.measure_write_pause(victim.process.machine, drain.map(drop));
+        let pause = pause.await?;
+        ensure!(pause < SECOND, "a move paused writes for {pause:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn cluster_without_faults_keeps_its_roles_and_stays_below_the_key_limit() {
     for (node_count, profile) in [
         (3, S3_LATENCY),

@@ -138,38 +138,3 @@ async fn restore_command_undoes_a_change_and_a_deletion() -> Result<()> {
     expect_error(client, Method::POST, path, body, "outside the history").await;
     Ok(())
 }
-
-#[tokio::test]
-async fn clone_serves_although_fields_are_added_during_its_snapshot() -> Result<()> {
-    let (_directory, options) = create_options(2, &[])?;
-    let cluster = Cluster::start(options).await?;
-    let client = &cluster.get_clients()[0];
-    let settings =
-        json!({"settings": {"number_of_shards": 2, "mapping.total_fields.limit": 10_000}});
-    client.send_request(Method::PUT, "/items", settings).await?;
-    client
-        .post_json("/items/_doc/0", json!({"first": 1}))
-        .await?;
-    let add_fields = async |writer: usize| {
-        for number in 0..2000 {
-            let document = json!({format!("field_{writer}_{number}"): 1});
-            // A refusal during a change of the mapping does not matter here.
-            _ = client.post_json("/items/_doc", document).await;
-        }
-        std::future::pending::<()>().await
-    };
-    let check_clones = async {
-        for number in 0..8 {
-            let name = format!("clone-{number}");
-            (client.post_json(&format!("/items/_clone/{name}"), json!({}))).await?;
-            let query = json!({"query": {"term": {"first": 1}}});
-            let response = client.post_json(&format!("/{name}/_count"), query).await?;
-            assert_eq!(response["count"], 1);
-        }
-        Ok(())
-    };
-    tokio::select! {
-        result = check_clones => result,
-        _ = futures::future::join_all((0..4).map(add_fields)) => unreachable!("the writers never end"),
-    }
-}

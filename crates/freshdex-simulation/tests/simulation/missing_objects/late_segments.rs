@@ -360,8 +360,9 @@ fn segment_that_an_earlier_release_may_have_replayed_is_reported() {
 }
 
 /// The flush moves the replay point past the replayed segment, and its owner stops before it has deleted that.
-#[test]
-fn segment_that_an_earlier_release_may_have_flushed_is_reported() {
+fn run_with_flushed_late_segment(
+    check_outcome: impl AsyncFn(&Fixture, &Objects) -> Result<()> + Sync,
+) {
     run_with_shards(1, 1, async |fixture| {
         let cluster = &fixture.workload.cluster;
         let late_segments = fixture.seal_without_last_segment().await?;
@@ -385,10 +386,25 @@ fn segment_that_an_earlier_release_may_have_flushed_is_reported() {
             fixture.put_objects(late_segments.clone());
             fixture.start_nodes();
             sleep(40 * SECOND).await;
-            fixture.check_red_reason("may lack its writes").await?;
-            fixture.check_segments_are_reported(&late_segments).await
+            check_outcome(fixture, &late_segments).await
         };
         fixture.run_and_reset_store(scenario).await
+    });
+}
+
+#[test]
+fn segment_that_an_earlier_release_may_have_flushed_is_reported() {
+    run_with_flushed_late_segment(async |fixture, late_segments| {
+        fixture.check_red_reason("may lack its writes").await?;
+        fixture.check_segments_are_reported(late_segments).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "may lack its writes")]
+fn known_issue_shard_is_red_although_an_earlier_release_has_flushed_the_late_segment() {
+    run_with_flushed_late_segment(async |fixture, _| {
+        fixture.workload.cluster.wait_until_green().await.map(drop)
     });
 }
 

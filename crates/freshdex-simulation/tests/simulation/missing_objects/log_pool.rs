@@ -588,7 +588,7 @@ fn paused_owner_cannot_store_its_open_segment_after_that_is_collected() {
         ..THREE_NODES
     };
     let config = NodeConfig {
-        confirms_epochs_after_silence: false,
+        confirms_stored_segments: false,
         ..create_pooling_config()
     };
     run_directed_with_config(4, topology, &config, async |fixture| {
