@@ -102,7 +102,8 @@ impl Owner {
 }
 
 impl ReplicaSet {
-    /// Starts a pool if the node has none and needs one.
+    /// Starts a pool if the node has none and needs one, or has had one: the coordinator drains the pool of a running
+    /// node only once that has a successor.
     pub(super) fn start_pool(&mut self, context: &mut Context) {
         let mut previous_id = None;
         let mut index_keys = (self.replicas.keys())
@@ -111,7 +112,10 @@ impl ReplicaSet {
             && context.config.repeats_wal_segments
             && context.state.get_cluster_version() >= ClusterVersion::V4
             && context.state.members.contains_key(&context.node_id)
-            && let Some(&key) = index_keys.nth(context.config.min_pooling_index_count - 1)
+            && (self.pool_count > 0
+                || index_keys
+                    .nth(context.config.min_pooling_index_count - 1)
+                    .is_some())
         {
             self.pool_count += 1;
             let id = PoolId {
@@ -121,7 +125,7 @@ impl ReplicaSet {
             self.pool = Some(LogPool {
                 writer: PoolWriter::new(id, context.now),
                 policy: LogPolicy::for_pool(context),
-                events: EventSender::new(context, &self.host, key),
+                events: EventSender::new(context, &self.host, PoolMember::default().into()),
                 uploads: BTreeMap::new(),
                 members: SegmentMembers::default(),
                 abandoned_segments: BTreeMap::new(),

@@ -235,6 +235,49 @@ fn takeover_of_one_shard_ends_no_epoch_of_another_index() {
 }
 
 #[test]
+fn sealed_pool_is_collected_after_its_node_has_lost_its_other_indexes() {
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 2,
+        standby_count: 0,
+    };
+    let config = NodeConfig {
+        min_pooling_index_count: 2,
+        ..create_pooling_config()
+    };
+    run_directed_with_config(2, topology, &config, async |fixture| {
+        fixture.create_pooled_indexes(1, topology).await?;
+        let deletion =
+            (fixture.owner).call_node(|node| async move { node.delete_index("quiet-0").await });
+        deletion.await.context("the gateway was killed")??;
+        fixture.write_to_pools().await?;
+        // The timeout of this upload ends the epoch, and the next one seals the pool.
+        fixture
+            .workload
+            .cluster
+            .store
+            .add_rule(64 * SECOND, |request| {
+                let is_segment_put =
+                    (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment);
+                (is_segment_put && request.shard_id == Some(1)).then_some(StoreFault::Fail)
+            });
+        drop((fixture.workload).send_write_to_shards(&fixture.owner, &[1], 100 << 10));
+        sleep(200 * SECOND).await;
+        ensure!(
+            fixture.list_epochs("listings").await? == [1, 2],
+            "incomplete schedule"
+        );
+        let segments = fixture.list_pool_segments();
+        ensure!(
+            !segments.values().any(has_rows),
+            "leak: {:?}",
+            segments.keys()
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn red_index_stops_no_other_and_retains_no_pool() {
     run_directed_with_config(2, THREE_NODES, &create_pooling_config(), async |fixture| {
         let workloads = fixture.create_pooled_indexes(2, THREE_NODES).await?;
