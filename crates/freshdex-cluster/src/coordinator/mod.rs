@@ -510,6 +510,7 @@ impl Coordinator {
         let input = PlacementInput {
             recent_loss_count: membership
                 .count_recent_losses(now, context.config.standby_replacement_delay),
+            max_replica_count: context.config.max_replica_count,
             usable_nodes: members()
                 .filter(|node_id| {
                     membership.is_reporting(now, *node_id)

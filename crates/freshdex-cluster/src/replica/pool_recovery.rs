@@ -54,7 +54,8 @@ fn start_read(host: &Arc<ReplicaHost>, id: PoolId) -> Arc<PoolRead> {
             task_host.runtime.sleep(READ_RETENTION).await;
         }
     };
-    host.runtime.spawn_task(Executor::Transfer, task.boxed());
+    // All takeovers wait for it, so it must not queue behind the downloads of standbys.
+    host.runtime.spawn_task(Executor::Control, task.boxed());
     read
 }
 

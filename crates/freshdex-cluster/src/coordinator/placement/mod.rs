@@ -77,6 +77,8 @@ pub(super) struct PlacementInput<'a> {
     pub has_silent_member: bool,
     /// Nodes that may return. Their share of the standbys is left unassigned meanwhile.
     pub recent_loss_count: usize,
+    /// In a large catalog, a node with this many replicas gets no further standby.
+    pub max_replica_count: usize,
     pub clock_micros: u64,
     pub get_free_cache_bytes: &'a dyn Fn(NodeId) -> u64,
     pub get_condition: &'a dyn Fn(ShardKey, &Placement) -> ShardCondition,
@@ -101,6 +103,9 @@ struct Planner<'a> {
     coordinator: NodeId,
     /// The members that are not draining.
     node_count: usize,
+    /// The loss of a node then affects thousands of shards. While it may return, they get no new standby and nothing
+    /// is balanced, because that would delay their takeovers.
+    has_many_indexes: bool,
     /// Indexes that have never had an owner. No node knows their placement, so a move takes no time.
     new_index_ids: BTreeSet<IndexId>,
     owner_loads: Loads,
@@ -118,6 +123,7 @@ pub(super) fn update_placement(
     is_selected: impl Fn(&IndexState) -> bool,
 ) -> usize {
     let has_handovers = state.get_cluster_version() >= ClusterVersion::V4;
+    let has_many_indexes = state.has_many_indexes();
     let ClusterState {
         members,
         draining,
@@ -140,6 +146,7 @@ pub(super) fn update_placement(
         draining,
         coordinator: *coordinator,
         node_count: members.len() - draining.len(),
+        has_many_indexes,
         new_index_ids: indexes
             .iter()
             .filter(is_new)
@@ -215,6 +222,9 @@ impl Planner<'_> {
         ];
         for step in repair_steps {
             indexes.iter_mut().for_each(|index| step(self, index));
+        }
+        if self.has_many_indexes && self.input.recent_loss_count > 0 {
+            return;
         }
         // A handover would add its pause of writes to that of a split.
         for step in balancing_steps {
@@ -560,7 +570,11 @@ impl Planner<'_> {
             let is_urgent = staying_count == 0
                 || self.input.recent_loss_count == 0
                 || !condition.has_been_active;
-            if !is_urgent && self.replica_loads.get_load(shape.index_id, node_id).0 >= fair_share {
+            let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);
+            let is_full = self.has_many_indexes
+                && staying_count > 0
+                && total_load >= self.input.max_replica_count as i64;
+            if is_full || (!is_urgent && (self.has_many_indexes || index_load >= fair_share)) {
                 break;
             }
             placement.standbys.push(node_id);

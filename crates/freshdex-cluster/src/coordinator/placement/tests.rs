@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 use super::*;
 use crate::catalog::NodeDescriptor;
 
+const MAX_REPLICA_COUNT: usize = 260;
+
 fn create_state(shard_count: usize) -> ClusterState {
     let index = Index {
         id: 0,
@@ -62,6 +64,7 @@ fn converge_placement(
         get_severity: &|_| Severity::Healthy,
         has_silent_member: false,
         recent_loss_count,
+        max_replica_count: MAX_REPLICA_COUNT,
         clock_micros: 0,
         excluded_nodes: BTreeSet::new(),
         get_free_cache_bytes: &|_| 0,
@@ -138,6 +141,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
             get_severity: &|_| Severity::Healthy,
             has_silent_member: false,
             recent_loss_count: 0,
+            max_replica_count: MAX_REPLICA_COUNT,
             clock_micros: 0,
             excluded_nodes: BTreeSet::new(),
             get_free_cache_bytes: &|_| free_bytes,
@@ -179,6 +183,7 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
             get_severity: &|_| Severity::Healthy,
             has_silent_member: usable_ids.len() < 3,
             recent_loss_count: 0,
+            max_replica_count: MAX_REPLICA_COUNT,
             clock_micros: 0,
             excluded_nodes: BTreeSet::new(),
             get_free_cache_bytes: &|_| 0,
@@ -308,4 +313,25 @@ fn coordinator_owns_no_shard_of_a_new_index_while_another_node_has_none() {
             .collect();
         assert!(owners.len() == 4 && !owners.contains(&coordinator));
     }
+}
+
+#[test]
+fn large_catalog_replaces_standbys_only_after_the_delay_and_up_to_the_replica_limit() {
+    let mut state = create_state(1);
+    for index_id in 1..300 {
+        let mut index = state.indexes[&0].clone();
+        index.index.id = index_id;
+        state.indexes.insert(index_id, index);
+    }
+    assert_eq!(converge_placement(&mut state, 0..3, 0), [200; 3]);
+    assert_eq!(converge_placement(&mut state, 0..2, 1), [200; 2]);
+    assert!(
+        state
+            .list_placements()
+            .all(|(_, shard)| shard.owner.is_some())
+    );
+    assert_eq!(
+        converge_placement(&mut state, 0..2, 0),
+        [MAX_REPLICA_COUNT; 2]
+    );
 }

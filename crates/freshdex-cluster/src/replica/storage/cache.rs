@@ -25,6 +25,8 @@ use crate::catalog::NodeId;
 
 /// The size of a huge page. Linux caches an aligned write of this size in one folio, and maps that with one TLB entry.
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
+/// The buffer has this size until a file exceeds it, because a node can download thousands of small files at once.
+const INITIAL_BUFFER_BYTES: usize = 32 << 10;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_PREDECESSOR_COUNT: usize = 64;
 const TEMPORARY_PREFIX: &str = ".partial-";
@@ -330,7 +332,7 @@ impl FileStore for DiskDirectory {
         });
         let file = self.errors.record_result(file)?;
         let file = Some(BufWriter::with_capacity(
-            WRITE_BUFFER_BYTES,
+            INITIAL_BUFFER_BYTES,
             ReplacingFile {
                 file,
                 deletions: self.deletions.clone(),
@@ -453,10 +455,25 @@ impl DiskFileWriter {
         self.is_flushed = false;
         self.file.as_mut().expect("only drop takes the file")
     }
+
+    /// Replaces the initial buffer unless `added_bytes` fit into it.
+    fn reserve_buffer(&mut self, added_bytes: usize) -> io::Result<()> {
+        let is_too_small = |file: &mut BufWriter<_>| {
+            file.capacity() < WRITE_BUFFER_BYTES
+                && file.buffer().len() + added_bytes >= file.capacity()
+        };
+        let Some((file, buffered)) = self.file.take_if(is_too_small).map(BufWriter::into_parts)
+        else {
+            return Ok(());
+        };
+        let file = (self.file).insert(BufWriter::with_capacity(WRITE_BUFFER_BYTES, file));
+        file.write_all(&buffered.map_err(io::Error::other)?)
+    }
 }
 
 impl Write for DiskFileWriter {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.reserve_buffer(buffer.len())?;
         // `BufWriter` would write a partly filled buffer that `buffer` overflows, and misalign all later writes.
         let file = self.get_file();
         let free_bytes = WRITE_BUFFER_BYTES - file.buffer().len() % WRITE_BUFFER_BYTES;
