@@ -75,6 +75,22 @@ impl<'a> RowScript<'a> {
         })
     }
 
+    /// Like [`Self::find_numbers`], for results that are single values for which `encode` returns a cell.
+    #[inline]
+    pub fn find_cells(
+        &self,
+        row_ids: &[RowId],
+        inputs: &[f64],
+        encode: impl FnMut(ScriptValue<'_>) -> Option<i64>,
+    ) -> Option<Vec<i64>> {
+        let result =
+            (self.runner.borrow_mut()).encode_results(&self.context, row_ids, inputs, encode);
+        result.unwrap_or_else(|error| {
+            self.check_result(Err(error));
+            None
+        })
+    }
+
     /// An index scan may apply a filter before it checks that the row exists.
     #[cold]
     fn report_failure(&self, row_id: RowId, error: &ScriptError) -> Result<()> {
@@ -137,11 +153,24 @@ impl<'a> RowScript<'a> {
 
     /// Sets the score of each row to 1 if the script returns true for it, and otherwise to 0. An error fails the search.
     pub fn test_rows(&self, row_ids: &[RowId], scores: &mut [f32]) {
+        let encode_boolean = |value: ScriptValue<'_>| match value {
+            ScriptValue::Boolean(boolean) => Some(boolean.into()),
+            _ => None,
+        };
         scores.fill(0.0);
-        self.check_result(self.visit_results(row_ids, &[], |index, output| {
-            scores[index] = u8::from(output.expect_boolean()?).into();
-            Ok(Ok(()))
-        }));
+        for (row_ids, scores) in row_ids
+            .chunks(MAX_BATCH_ROW_COUNT)
+            .zip(scores.chunks_mut(MAX_BATCH_ROW_COUNT))
+        {
+            match self.find_cells(row_ids, &[], encode_boolean) {
+                Some(cells) => (scores.iter_mut().zip(cells))
+                    .for_each(|(score, cell)| *score = cell as i32 as f32),
+                None => self.check_result(self.visit_results(row_ids, &[], |index, output| {
+                    scores[index] = u8::from(output.expect_boolean()?).into();
+                    Ok(Ok(()))
+                })),
+            }
+        }
     }
 
     /// Fails the search with the error of `result`, for code that cannot return it.
@@ -228,8 +257,7 @@ impl RowSource for SearchContext<'_> {
         index: usize,
     ) -> Result<[Vec<i64>; 2]> {
         let attribute = Attribute::open(self.snapshot, field_id)?;
-        let mut cells = vec![0; row_ids.len()];
-        attribute.column.read_cells(row_ids, &mut cells);
+        let mut cells = attribute.read_cells(row_ids);
         let mut counts: Vec<_> = cells
             .iter()
             .map(|&cell| i64::from(cell != MISSING_CELL))
@@ -258,8 +286,7 @@ impl RowSource for SearchContext<'_> {
         index: usize,
     ) -> Result<Option<Vec<&str>>> {
         let attribute = Attribute::open(self.snapshot, field_id)?;
-        let mut cells = vec![0; row_ids.len()];
-        attribute.column.read_cells(row_ids, &mut cells);
+        let cells = attribute.read_cells(row_ids);
         if index > 0
             || cells
                 .iter()

@@ -38,10 +38,12 @@ impl<'a> ChildQuery<'a> {
     }
 
     fn from_clauses(
-        [required, optional, excluded]: [Vec<Self>; 3],
+        [mut required, optional, excluded]: [Vec<Self>; 3],
         minimum_match_count: u32,
         tie_breaker: f32,
     ) -> Self {
+        // A range usually drops fewer rows than a term or a text does.
+        required.sort_by_key(|clause| matches!(&clause.row_filter, Filter::Attribute(filter) if filter.intervals.iter().any(|(lower, upper)| lower < upper)));
         let list_filters = |clauses: &[Self]| {
             Vec::from_iter(clauses.iter().map(|clause| clause.row_filter.clone()))
         };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use freshdex_core::suggest::CompletionPrefix;
 use freshdex_core::{Error, Result};
-use freshdex_text::{FuzzyMatcher, TermPattern};
+use freshdex_text::{EditState, FuzzyMatcher, TermPattern};
 
 use crate::Budget;
 use crate::zone::CompletionOrder;
@@ -16,6 +16,17 @@ pub(super) enum KeyMatcher<'a> {
     Exact(&'a str),
     Regex(TermPattern),
     Fuzzy(FuzzyMatcher<'a>, &'a str),
+}
+
+/// The keys of an index that share their first `depth` bytes.
+#[derive(Clone)]
+struct KeyPart {
+    indexes: Range<usize>,
+    depth: usize,
+    /// After those bytes.
+    state: Option<EditState>,
+    /// The keys that continue with it were visited.
+    skipped_byte: Option<u8>,
 }
 
 /// As in Lucene, the boost of a fuzzy match counts the leading characters of its shortest `head` that need no edit.
@@ -87,44 +98,65 @@ impl<'a> KeyMatcher<'a> {
             Self::Fuzzy(matcher, token) => (matcher, *token),
         };
         let prefix = matcher.get_prefix().as_bytes();
-        // Ranges of keys that share `depth` bytes, with the state after those. The one that follows `token` is the last.
-        let mut pending = vec![(index.find_prefix(prefix), 0, None)];
-        while let Some((range, depth, state)) = pending.pop() {
-            let Some(head) = range
+        // A part is visited twice: for the keys that continue as `token` does, which have the highest boosts, and then for
+        // the others. By then, those are rarely competitive.
+        let mut pending = vec![KeyPart {
+            indexes: index.find_prefix(prefix),
+            depth: 0,
+            state: None,
+            skipped_byte: None,
+        }];
+        while let Some(part) = pending.pop() {
+            budget.charge_work(STEP_NANOS)?;
+            let KeyPart {
+                indexes,
+                depth,
+                state,
+                skipped_byte,
+            } = part.clone();
+            let Some(head) = indexes
                 .clone()
                 .next()
                 .map(|first| &index.get_key(first)[..depth])
             else {
                 continue;
             };
-            let follows_token = token.as_bytes().starts_with(head);
             let boost = count_common_characters(head, token);
+            let create_child = |indexes, byte| {
+                let state = Some(matcher.read_byte(state, byte)?);
+                Some(KeyPart {
+                    indexes,
+                    depth: depth + 1,
+                    state,
+                    skipped_byte: None,
+                })
+            };
             if state.is_some_and(|state| matcher.accepts_state(state)) {
-                visit(range, boost);
-                continue;
-            } else if !follows_token && !is_competitive(boost) {
-                continue;
-            }
-            let (mut start, mut exact_part) = (range.start, None);
-            while start < range.end {
-                budget.charge_work(STEP_NANOS)?;
-                let byte = index.get_key(start).get(depth).copied();
-                let end = match depth < prefix.len() {
-                    true => range.end,
-                    false => {
-                        index.find_run_end(start..range.end, |key| key.get(depth).copied() == byte)
-                    }
-                };
-                if let Some(state) = byte.and_then(|byte| matcher.read_byte(state, byte)) {
-                    let part = (start..end, depth + 1, Some(state));
-                    match byte == token.as_bytes().get(depth).copied() {
-                        true => exact_part = Some(part),
-                        false => pending.push(part),
-                    }
+                visit(indexes, boost);
+            } else if depth < prefix.len() {
+                pending.extend(create_child(indexes, prefix[depth]));
+            } else if let Some(&[byte, ..]) = token.as_bytes().strip_prefix(head)
+                && skipped_byte.is_none()
+            {
+                pending.push(KeyPart {
+                    skipped_byte: Some(byte),
+                    ..part
+                });
+                pending.extend(create_child(index.find_byte(indexes, depth, byte), byte));
+            } else if is_competitive(boost) {
+                let mut start = indexes.start;
+                while start < indexes.end {
+                    budget.charge_work(STEP_NANOS)?;
+                    let byte = index.get_key(start).get(depth).copied();
+                    let end = index
+                        .find_run_end(start..indexes.end, |key| key.get(depth).copied() == byte);
+                    pending.extend(
+                        byte.filter(|_| byte != skipped_byte)
+                            .and_then(|byte| create_child(start..end, byte)),
+                    );
+                    start = end;
                 }
-                start = end;
             }
-            pending.extend(exact_part);
         }
         Ok(())
     }

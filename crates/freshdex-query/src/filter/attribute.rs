@@ -15,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 use super::access::{BLOCK_NANOS, CELL_NANOS};
 use crate::Budget;
 use crate::context::SearchContext;
-use crate::row_set::BATCH_ROW_COUNT;
+use crate::row_set::{BATCH_ROW_COUNT, BLOCK_SIZE};
 use crate::span::{combine_masks, count_rows, filter_span_rows, has_rows};
 use crate::zone::{PostingSelection, Postings, ValueIndex, ZoneFilter, ZonePredicate};
 
@@ -169,6 +169,33 @@ impl<'a> Attribute<'a> {
     /// Returns the estimated cost of reading one row's values as part of a batch.
     pub fn estimate_row_nanos(&self, block_count: u32) -> u64 {
         CELL_NANOS + u64::from(self.is_array(block_count)) * LIST_NANOS
+    }
+
+    /// Returns the cell of each row. Close rows are copied from whole blocks.
+    pub fn read_cells(&self, row_ids: &[RowId]) -> Vec<Cell> {
+        /// Gathering one cell costs about as much as reading this many of a block.
+        const MAX_ROW_DISTANCE: usize = 4;
+        let mut cells = vec![0; row_ids.len()];
+        let (first_block, last_block) = match *row_ids {
+            [first, .., last]
+                if row_ids.is_sorted()
+                    && (last - first) as usize <= MAX_ROW_DISTANCE * row_ids.len() =>
+            {
+                (first / BLOCK_SIZE, last / BLOCK_SIZE)
+            }
+            _ => {
+                self.column.read_cells(row_ids, &mut cells);
+                return cells;
+            }
+        };
+        let mut blocks = vec![[0; BLOCK_SIZE as usize]; (last_block - first_block) as usize + 1];
+        (first_block..)
+            .zip(&mut blocks)
+            .for_each(|(block, cells)| self.column.read_block(block, cells));
+        for (cell, &row_id) in cells.iter_mut().zip(row_ids) {
+            *cell = blocks.as_flattened()[(row_id - first_block * BLOCK_SIZE) as usize];
+        }
+        cells
     }
 
     /// Removes the rows that fail `predicate(row_id, cell)`. The cache misses overlap, and no branch depends on the result.

@@ -4,6 +4,7 @@ use freshdex_core::RowId;
 use freshdex_core::query::nested::ChildScoreMode;
 use freshdex_text::NO_MATCH;
 
+use super::combination::list_row_flags;
 use super::query::combine_child_scores;
 use super::{ChildBatch, ChildNode, NestedObject};
 use crate::Budget;
@@ -64,21 +65,13 @@ impl NestedClause<'_> {
     /// Removes the rows that do not match.
     pub fn retain_matches(&self, row_ids: &mut Vec<RowId>) {
         let mut flags = Vec::with_capacity(row_ids.len());
-        // Per child, and once more at the end: the number of earlier matches. So no branch depends on a row's length.
-        let mut match_counts = vec![0];
         // A function must not fail the search, because another clause can still reject the row.
         self.budget.suppress_failures(|| {
             self.visit_scores(row_ids, |batch, scores| {
-                let mut match_count = 0_u32;
-                match_counts.truncate(1);
-                match_counts.extend(scores.iter().map(|&score| {
-                    match_count += u32::from(score >= 0.0);
-                    match_count
-                }));
-                let has_match = |starts: &[u32]| {
-                    match_counts[starts[0] as usize] < match_counts[starts[1] as usize]
-                };
-                flags.extend(batch.starts.windows(2).map(has_match));
+                flags.extend(list_row_flags(
+                    &batch.starts,
+                    scores.iter().map(|&score| score >= 0.0),
+                ));
             })
         });
         let mut flags = flags.into_iter();

@@ -1,6 +1,7 @@
 //! The children of nested objects. They have no row ids: a batch of rows numbers its children, and reads their values
 //! from the rows' [hidden fields](freshdex_core::schema::nested).
 
+mod combination;
 mod field;
 mod filter;
 mod inner_hits;

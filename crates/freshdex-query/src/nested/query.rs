@@ -1,14 +1,17 @@
 //! Evaluates a query for all children of a batch of rows, one clause at a time.
 
+use std::iter::repeat;
+
 use freshdex_core::FieldId;
 use freshdex_core::query::nested::ChildScoreMode;
 use freshdex_text::NO_MATCH;
 
+use super::combination::RemainingChildren;
 use super::{ChildBatch, ChildField, ChildText, NestedObject};
 use crate::Budget;
 use crate::filter::Filter;
 use crate::function_score::ChildFunctions;
-use crate::scorer::{ScoreCombination, boost_score};
+use crate::scorer::boost_score;
 use crate::simd::run_vectorized;
 
 /// A query on the children of one object.
@@ -265,42 +268,18 @@ impl ChildNode<'_> {
                 tie_breaker,
                 constant_score,
             } => {
-                // Per child: the number of optional matches that it lacks, or the maximum once it has failed.
-                let mut missing_counts = vec![*minimum_match_count as i32; child_count];
-                let mut sums =
-                    vec![ScoreCombination::default(); constant_score.map_or(child_count, |_| 0)];
-                let mut apply_clauses =
-                    |nodes: &[Self], is_scored: bool, [on_match, on_miss]: [i32; 2]| {
-                        for node in nodes {
-                            let scores = node.compute_scores(batch);
-                            run_vectorized(|| {
-                                for (count, &score) in missing_counts.iter_mut().zip(&scores) {
-                                    *count = count.saturating_add(if score >= 0.0 {
-                                        on_match
-                                    } else {
-                                        on_miss
-                                    });
-                                }
-                            });
-                            for (sum, &score) in sums.iter_mut().zip(&scores).filter(|_| is_scored)
-                            {
-                                *sum = sum.add_score(score.max(0.0));
-                            }
-                        }
-                    };
-                apply_clauses(optional, true, [-1, 0]);
-                apply_clauses(required, true, [0, i32::MAX]);
-                apply_clauses(excluded, false, [i32::MAX, 0]);
-                let select_score =
-                    |missing_count: i32, score| if missing_count <= 0 { score } else { NO_MATCH };
-                let counts = missing_counts.into_iter();
-                match *constant_score {
-                    Some(score) => counts.map(|count| select_score(count, score)).collect(),
-                    None => counts
-                        .zip(sums)
-                        .map(|(count, sum)| select_score(count, sum.compute_score(*tie_breaker)))
-                        .collect(),
+                let mut children = RemainingChildren::new(batch, constant_score.is_none());
+                for (node, is_required) in required
+                    .iter()
+                    .zip(repeat(true))
+                    .chain(excluded.iter().zip(repeat(false)))
+                {
+                    children.apply_condition(|batch| node.compute_scores(batch), is_required);
                 }
+                for node in optional {
+                    children.add_optional_scores(|batch| node.compute_scores(batch));
+                }
+                children.into_scores(*minimum_match_count, *tie_breaker, *constant_score)
             }
             Self::ConstantScore(node, score) => map_matches(node.compute_scores(batch), |_| *score),
             Self::Boost(node, factor) => map_matches(node.compute_scores(batch), |score| {

@@ -12,7 +12,7 @@ use crate::filter::attribute::Attribute;
 use crate::simd::run_vectorized;
 
 /// A row is copied in chunks of this many values, so that its length rarely decides a branch.
-pub(crate) const CHUNK_VALUE_COUNT: usize = 16;
+pub(crate) const CHUNK_VALUE_COUNT: usize = 8;
 
 /// A zone with more rows per value has no index, which would be far larger than its sparse column.
 const MAX_ROWS_PER_VALUE: usize = 8;
@@ -113,15 +113,18 @@ fn copy_parts<'p, D: Copy + Into<u64>>(
     (parts.clone()).for_each(|(range, _)| {
         prefetch_line(differences.as_ptr().wrapping_add(range.start as usize))
     });
-    run_vectorized(|| {
-        for (range, &output_start) in parts {
-            for offset in (0..range.len()).step_by(CHUNK_VALUE_COUNT) {
-                let chunk = &differences[range.start as usize + offset..][..CHUNK_VALUE_COUNT];
-                let slots = &mut output[output_start as usize + offset..][..CHUNK_VALUE_COUNT];
-                for (slot, &difference) in slots.iter_mut().zip(chunk) {
-                    *slot = min_value.wrapping_add_unsigned(difference.into());
+    run_vectorized(
+        #[inline(always)]
+        || {
+            for (range, &output_start) in parts {
+                for offset in (0..range.len()).step_by(CHUNK_VALUE_COUNT) {
+                    let chunk = &differences[range.start as usize + offset..][..CHUNK_VALUE_COUNT];
+                    let slots = &mut output[output_start as usize + offset..][..CHUNK_VALUE_COUNT];
+                    for (slot, &difference) in slots.iter_mut().zip(chunk) {
+                        *slot = min_value.wrapping_add_unsigned(difference.into());
+                    }
                 }
             }
-        }
-    });
+        },
+    );
 }

@@ -172,6 +172,14 @@ impl CompletionOrder {
         start..self.find_run_end(start..self.ranks.len(), |key| key.starts_with(prefix))
     }
 
+    /// Returns those of `indexes` whose key has `byte` at `depth`. The keys share all earlier bytes.
+    pub fn find_byte(&self, indexes: Range<usize>, depth: usize, byte: u8) -> Range<usize> {
+        let start = find_partition(indexes.clone(), |index| {
+            self.get_key(index).get(depth) < Some(&byte)
+        });
+        start..self.find_run_end(start..indexes.end, |key| key.get(depth) == Some(&byte))
+    }
+
     /// Returns the first of `indexes` whose key fails `is_in_run`, in steps that double.
     #[inline]
     pub fn find_run_end(&self, indexes: Range<usize>, is_in_run: impl Fn(&[u8]) -> bool) -> usize {

@@ -44,10 +44,30 @@ pub(super) fn compute_numbers(run: &mut Run<'_, '_>) -> ScriptResult<Vec<f64>> {
     execute_groups(run, 0.0, Group::write_numbers)
 }
 
+/// Like [`execute_batch`], but passes each result to `encode`, and fails if that returns `None`. Rows whose result does
+/// not depend on their values share one call.
+#[inline]
+pub(super) fn encode_results<'a>(
+    run: &mut Run<'_, 'a>,
+    mut encode: impl FnMut(Value<'a>) -> Option<i64>,
+) -> ScriptResult<Vec<i64>> {
+    execute_groups(run, 0, |group, run, results| {
+        let mut indexes = group.row_indexes.iter().enumerate();
+        let is_encoded = match run.pop_value()? {
+            Value::Column(index) => indexes.try_for_each(|(row, &row_index)| {
+                encode(group.columns[index].get_value(row)).map(|cell| results[row_index] = cell)
+            }),
+            value => encode(value)
+                .map(|cell| indexes.for_each(|(_, &row_index)| results[row_index] = cell)),
+        };
+        is_encoded.ok_or_else(create_code_error)
+    })
+}
+
 fn execute_groups<'run, 'a, T: Copy>(
     run: &mut Run<'run, 'a>,
     default: T,
-    write_results: impl Fn(&Group<'a>, &mut Run<'run, 'a>, &mut [T]) -> ScriptResult<()>,
+    mut write_results: impl FnMut(&Group<'a>, &mut Run<'run, 'a>, &mut [T]) -> ScriptResult<()>,
 ) -> ScriptResult<Vec<T>> {
     let row_ids = run.get_reader().row_ids;
     let mut results = vec![default; row_ids.len()];

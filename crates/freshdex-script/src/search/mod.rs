@@ -93,12 +93,37 @@ impl ScriptRunner {
         row_ids: &[RowId],
         inputs: &[f64],
     ) -> Result<Option<Vec<f64>>> {
-        if row_ids.len() < 2 || self.0.borrow_owner().script.may_mutate {
+        if !self.can_share_run(row_ids) {
             return Ok(None);
         }
         self.start_run(source, row_ids, inputs, |run| {
             Ok(run.and_then(batch::compute_numbers).ok())
         })
+    }
+
+    /// Like [`Self::compute_numbers`], for results that are single values for which `encode` returns a cell.
+    #[inline]
+    pub fn encode_results(
+        &mut self,
+        source: &dyn RowSource,
+        row_ids: &[RowId],
+        inputs: &[f64],
+        mut encode: impl FnMut(ScriptValue<'_>) -> Option<i64>,
+    ) -> Result<Option<Vec<i64>>> {
+        if !self.can_share_run(row_ids) {
+            return Ok(None);
+        }
+        self.start_run(source, row_ids, inputs, |run| {
+            Ok(run
+                .and_then(|run| {
+                    batch::encode_results(run, |value| encode(ScriptValue::from_scalar(value)?))
+                })
+                .ok())
+        })
+    }
+
+    fn can_share_run(&self, row_ids: &[RowId]) -> bool {
+        row_ids.len() > 1 && !self.0.borrow_owner().script.may_mutate
     }
 
     /// Calls `visit` with the index and the result of each of `row_ids`, in their order. `inputs` is empty, or has each
@@ -111,7 +136,7 @@ impl ScriptRunner {
         inputs: &[f64],
         mut visit: impl FnMut(usize, Result<ScriptOutput<'_, '_>, &ScriptError>) -> Result<()>,
     ) -> Result<()> {
-        if row_ids.len() > 1 && !self.0.borrow_owner().script.may_mutate {
+        if self.can_share_run(row_ids) {
             let is_finished = self.start_run(source, row_ids, inputs, |run| {
                 let results = run.and_then(|run| Ok((batch::execute_batch(run)?, run)));
                 let Ok((values, run)) = results else {

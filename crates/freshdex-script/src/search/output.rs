@@ -20,6 +20,20 @@ pub enum ScriptValue<'a> {
 }
 
 impl<'a> ScriptValue<'a> {
+    #[inline(always)]
+    pub(super) fn from_scalar(value: Value<'a>) -> Option<Self> {
+        Some(match value {
+            Value::Boolean(boolean) => Self::Boolean(boolean),
+            Value::Int(int) => Self::Integer(int.into()),
+            Value::Long(long) => Self::Integer(long),
+            Value::Float(float) => Self::Float(float.into()),
+            Value::Double(double) => Self::Float(double),
+            Value::Date(millis) => Self::Date(millis),
+            Value::String(text) => Self::String(text),
+            _ => return None,
+        })
+    }
+
     /// A boolean is 0 or 1, and a date is its milliseconds.
     #[inline]
     pub fn to_number(self) -> Result<f64> {
@@ -80,23 +94,14 @@ impl<'a> ScriptOutput<'_, 'a> {
     /// Iterates over the elements of a list, or else the result itself. It skips `null`.
     #[inline]
     pub fn list_values(&self) -> impl Iterator<Item = Result<ScriptValue<'a>, ScriptError>> {
-        self.get_elements().iter().filter_map(|&value| {
-            Some(Ok(match value {
-                Value::Null => return None,
-                Value::Boolean(boolean) => ScriptValue::Boolean(boolean),
-                Value::Int(int) => ScriptValue::Integer(int.into()),
-                Value::Long(long) => ScriptValue::Integer(long),
-                Value::Float(float) => ScriptValue::Float(float.into()),
-                Value::Double(double) => ScriptValue::Float(double),
-                Value::Date(millis) => ScriptValue::Date(millis),
-                Value::String(text) => ScriptValue::String(text),
-                _ => {
-                    return Some(Err(value.create_type_error(
-                        ScriptErrorKind::ClassCastException,
-                        "get a value from",
-                    )));
-                }
-            }))
+        let elements = self
+            .get_elements()
+            .iter()
+            .filter(|value| !matches!(value, Value::Null));
+        elements.map(|&value| {
+            ScriptValue::from_scalar(value).ok_or_else(|| {
+                value.create_type_error(ScriptErrorKind::ClassCastException, "get a value from")
+            })
         })
     }
 

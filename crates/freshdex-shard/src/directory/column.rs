@@ -25,6 +25,7 @@ pub const MISSING_CELL: Cell = i64::MIN;
 pub const MULTIPLE_CELL: Cell = i64::MAX;
 
 /// Maps finite floats to cells in the same order. Both zeros have one cell.
+#[inline]
 pub fn encode_float(value: f64) -> Cell {
     flip_negative_magnitude((value + 0.0).to_bits() as i64)
 }

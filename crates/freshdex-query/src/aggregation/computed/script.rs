@@ -23,8 +23,8 @@ pub(super) struct ScriptColumn<'a> {
     /// The script runs once for each of its values, which it gets as `_value`.
     input_attribute: Option<Attribute<'a>>,
     has_floats: bool,
-    /// Whether the results are floats, and those so far were all single numbers.
-    expects_numbers: Cell<bool>,
+    /// Whether the results so far were all single values.
+    expects_single_values: Cell<bool>,
     keywords: Option<KeywordTable>,
     /// The part of the memory of `keywords` that is charged.
     charged_bytes: Cell<usize>,
@@ -45,7 +45,7 @@ impl<'a> ScriptColumn<'a> {
             uses_score: script.uses_score,
             input_attribute: input_field_id.map(open_attribute).transpose()?,
             has_floats: placeholder.is_float(),
-            expects_numbers: Cell::new(placeholder.is_float()),
+            expects_single_values: Cell::new(true),
             keywords: placeholder.dictionary.map(|_| KeywordTable::default()),
             charged_bytes: Cell::new(0),
         })
@@ -64,7 +64,15 @@ impl<'a> ScriptColumn<'a> {
                 );
                 return Err(self.input.create_error(&problem));
             }
-            return Ok(keywords.get_or_insert_id(&keyword));
+            let (id, size_bytes) = (
+                keywords.get_or_insert_id(&keyword),
+                keywords.get_size_bytes(),
+            );
+            if size_bytes > self.charged_bytes.get() {
+                (self.input.context.budget).charge_memory(size_bytes - self.charged_bytes.get())?;
+                self.charged_bytes.set(size_bytes);
+            }
+            return Ok(id);
         }
         match (value, value.to_number()?) {
             (_, number) if !number.is_finite() => Err(self
@@ -96,28 +104,24 @@ impl ComputedColumn for ScriptColumn<'_> {
             }
             None => (row_ids, Vec::new()),
         };
-        let budget = self.input.context.budget;
-        if self.expects_numbers.get() {
-            let numbers = self.script.find_numbers(row_ids, &inputs);
-            if let Some(numbers) =
-                numbers.filter(|numbers| numbers.iter().all(|number| number.is_finite()))
-            {
+        if self.expects_single_values.get() {
+            let cells = match self.has_floats {
+                true => (self.script.find_numbers(row_ids, &inputs))
+                    .filter(|numbers| numbers.iter().all(|number| number.is_finite()))
+                    .map(|numbers| numbers.into_iter().map(encode_float).collect()),
+                false => self
+                    .script
+                    .find_cells(row_ids, &inputs, |value| self.encode_value(value).ok()),
+            };
+            if let Some(cells) = cells {
                 batch.row_ids.extend_from_slice(row_ids);
-                batch.values.extend(numbers.into_iter().map(encode_float));
+                batch.values = cells;
                 return Ok(());
             }
-            self.expects_numbers.set(false);
+            self.expects_single_values.set(false);
         }
         self.script.visit_values(row_ids, &inputs, |index, value| {
             batch.push_value(row_ids[index], self.encode_value(value)?);
-            let size_bytes = self
-                .keywords
-                .as_ref()
-                .map_or(0, KeywordTable::get_size_bytes);
-            if size_bytes > self.charged_bytes.get() {
-                budget.charge_memory(size_bytes - self.charged_bytes.get())?;
-                self.charged_bytes.set(size_bytes);
-            }
             Ok(())
         })
     }
