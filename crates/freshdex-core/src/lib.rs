@@ -7,6 +7,7 @@
 pub mod bitmap;
 pub mod entry;
 pub mod error;
+pub mod index_cache;
 pub mod number;
 pub mod prefetch;
 pub mod recovery;

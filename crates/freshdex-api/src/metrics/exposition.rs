@@ -70,6 +70,8 @@ impl<'a> Samples<'a> {
         self.add_counter("process_cpu_seconds", &[], report.process_cpu_seconds)?;
         self.add_gauge("resident_bytes", &[], report.resident_bytes as f64)?;
         self.add_gauge("anonymous_bytes", &[], report.anonymous_bytes as f64)?;
+        let index_cache_bytes = freshdex_core::index_cache::INDEX_CACHE.get_size_bytes();
+        self.add_gauge("index_cache_bytes", &[], index_cache_bytes as f64)?;
         for (name, &value) in &report.node.counters {
             let labeled_family = find_labeled_family(name);
             if let Some((family, label_value)) = labeled_family {

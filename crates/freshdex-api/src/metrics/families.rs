@@ -52,6 +52,9 @@ pub fn find_labeled_family(counter_name: &str) -> Option<(&'static LabeledFamily
 /// Returns the help text of a family. `name` lacks `freshdex_` and `_total`.
 pub fn get_help(name: &str) -> &str {
     match name {
+        "index_cache_bytes" => {
+            "The memory of the indexes that searches have built. The limit is a quarter of the node's memory."
+        }
         "anonymous_bytes" => {
             "Resident memory that is not backed by files, except for the copies of table files."
         }

@@ -66,6 +66,16 @@ impl ZoneContent for ChildValues {
         })
     }
 
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.row_starts)
+            + match &self.differences {
+                DifferenceArray::U8(differences) => size_of_val(&**differences),
+                DifferenceArray::U16(differences) => size_of_val(&**differences),
+                DifferenceArray::U32(differences) => size_of_val(&**differences),
+                DifferenceArray::U64(differences) => size_of_val(&**differences),
+            }
+    }
+
     fn get_value_count(&self) -> usize {
         self.row_starts[self.row_starts.len() - 1] as usize
     }

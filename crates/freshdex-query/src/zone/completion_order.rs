@@ -122,6 +122,14 @@ impl ZoneContent for CompletionOrder {
         })
     }
 
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.key_starts)
+            + self.key_text.len()
+            + size_of_val(&*self.ranks)
+            + size_of_val(&*self.entries)
+            + size_of_val(&*self.row_offsets)
+    }
+
     fn get_value_count(&self) -> usize {
         self.row_offsets.len()
     }

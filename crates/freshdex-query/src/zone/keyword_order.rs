@@ -64,6 +64,10 @@ impl ZoneContent for KeywordOrder {
         })
     }
 
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.fences) + self.fence_text.len() + self.postings.get_size_bytes()
+    }
+
     fn get_value_count(&self) -> usize {
         self.postings.get_count() as usize
     }

@@ -11,6 +11,7 @@
 //! An index is immutable. Searches read its stale rows from the column, and record that time as waste. When the waste
 //! is near the cost of a build, a search indexes the changed rows as a *delta*, or the whole zone if they are many. Builds
 //! therefore take about as long as the reads that they replace, and an attribute that no search scans takes no memory.
+//! The [cache](freshdex_core::index_cache) can evict an index, which then counts as never built.
 
 mod child_values;
 mod completion_order;
@@ -67,6 +68,9 @@ pub(crate) trait ZoneContent: Sized + Send + Sync + 'static {
     ) -> Option<Self>;
 
     fn get_value_count(&self) -> usize;
+
+    /// Returns about the memory of the index.
+    fn get_size_bytes(&self) -> usize;
 
     /// Returns the rows that aggregations have to read from the column.
     fn get_excluded_rows(&self) -> Option<&ZoneMasks> {

@@ -151,6 +151,16 @@ impl ZoneContent for PackedValues {
         })
     }
 
+    fn get_size_bytes(&self) -> usize {
+        let slot_bytes = match &self.slots {
+            SlotArray::U8(slots) => size_of_val(&**slots),
+            SlotArray::U16(slots) => size_of_val(&**slots),
+            SlotArray::U32(slots) => size_of_val(&**slots),
+            SlotArray::I64(slots) => size_of_val(&**slots),
+        };
+        slot_bytes + self.totals.as_deref().map_or(0, size_of_val) + 2 * size_of::<ZoneMasks>()
+    }
+
     fn get_value_count(&self) -> usize {
         self.value_count
     }

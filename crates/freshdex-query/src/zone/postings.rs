@@ -67,6 +67,10 @@ impl Postings {
         }
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.row_offsets) + (self.bitmaps.len() + 1) * size_of::<ZoneMasks>()
+    }
+
     pub fn get_count(&self) -> u32 {
         self.row_offsets.len() as u32
     }

@@ -1,10 +1,10 @@
 //! Opens zone indexes for a search, and decides when to build them.
 
-use std::marker::PhantomData;
 use std::sync::Arc;
 
 use freshdex_core::RowId;
 use freshdex_core::bitmap::list_set_bits;
+use freshdex_core::index_cache::{CachedIndex, INDEX_CACHE};
 use freshdex_shard::{
     BLOCK_ROW_COUNT, ZONE_BLOCK_COUNT, ZONE_ROW_COUNT, ZoneIndex, ZoneMasks, ZoneSlot,
 };
@@ -40,7 +40,7 @@ const ROWS_PER_DELTA_ROW: usize = 8;
 /// With [`SearchContext::forces_zone_indexes`], an index with more stale rows is replaced.
 const MAX_FORCED_STALE_ROW_COUNT: usize = 4;
 
-/// The content of a [`ZoneIndex`].
+/// A [`ZoneIndex`] has a [`CachedIndex`] of this as its content.
 struct Layers<T> {
     base: Arc<T>,
     delta: Option<Delta<T>>,
@@ -58,7 +58,7 @@ pub(crate) struct ZoneReader<T> {
     /// Otherwise, the rows of a delta count as stale.
     reads_deltas: bool,
     zone_number: u32,
-    index: Option<Arc<ZoneIndex>>,
+    index: Option<(Arc<ZoneIndex>, Arc<Layers<T>>)>,
     /// An old snapshot, such as that of a scroll, must not replace the index that newer ones use.
     can_improve_index: bool,
     stale_rows: Box<ZoneMasks>,
@@ -67,7 +67,6 @@ pub(crate) struct ZoneReader<T> {
     wasted_nanos: u64,
     /// No build starts while this is negative.
     build_allowance_nanos: i64,
-    content_type: PhantomData<T>,
 }
 
 impl<T: ZoneContent> ZoneReader<T> {
@@ -89,7 +88,6 @@ impl<T: ZoneContent> ZoneReader<T> {
             has_stale_rows: false,
             wasted_nanos: 0,
             build_allowance_nanos: MIN_BUILD_ALLOWANCE_NANOS,
-            content_type: PhantomData,
         }
     }
 
@@ -102,23 +100,34 @@ impl<T: ZoneContent> ZoneReader<T> {
         self.report_waste(attribute);
         let slot = attribute.column.open_zone_slot(zone_number, T::SLOT_NUMBER);
         self.zone_number = zone_number;
-        self.index = slot.load_index();
-        self.can_improve_index = self
-            .index
+        let index = slot.load_index();
+        self.can_improve_index = index
             .as_ref()
             .is_none_or(|index| !slot.is_older_than(index));
+        self.index = index.and_then(|index| {
+            let handle: Option<&CachedIndex<_>> = index.content.downcast_ref();
+            let layers = handle
+                .expect("each kind of index has its own SLOT_NUMBER")
+                .load_index()?;
+            Some((index, layers))
+        });
         self.find_stale_rows(slot);
         if self.can_improve_index
             && let Some(layers) = self.build_due_layers(context, attribute, slot)
         {
-            self.index = Some(slot.store_index(Box::new(layers)));
+            let delta_bytes =
+                (layers.delta.as_ref()).map_or(0, |delta| delta.content.get_size_bytes());
+            let (size_bytes, layers) =
+                (layers.base.get_size_bytes() + delta_bytes, Arc::new(layers));
+            let handle = INDEX_CACHE.insert_index(&layers, size_bytes);
+            self.index = Some((slot.store_index(Box::new(handle)), layers));
             self.find_stale_rows(slot);
         }
     }
 
     fn find_stale_rows(&mut self, slot: ZoneSlot<'_>) {
         self.has_stale_rows = (self.index.as_ref())
-            .is_some_and(|index| slot.find_stale_rows(index, &mut self.stale_rows));
+            .is_some_and(|(index, _)| slot.find_stale_rows(index, &mut self.stale_rows));
         if !self.reads_deltas {
             self.mark_delta_as_stale();
         }
@@ -204,9 +213,8 @@ impl<T: ZoneContent> ZoneReader<T> {
         })
     }
 
-    fn get_layers(index: &Option<Arc<ZoneIndex>>) -> Option<&Layers<T>> {
-        let layers = index.as_ref()?.content.downcast_ref();
-        Some(layers.expect("each kind of index has its own SLOT_NUMBER"))
+    fn get_layers(index: &Option<(Arc<ZoneIndex>, Arc<Layers<T>>)>) -> Option<&Layers<T>> {
+        index.as_ref().map(|(_, layers)| &**layers)
     }
 
     /// Returns the base of the open zone's index, if it has one.

@@ -64,6 +64,14 @@ impl ZoneContent for ValueIndex {
         })
     }
 
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.values)
+            + size_of_val(&*self.fences)
+            + size_of_val(&*self.posting_starts)
+            + self.postings.get_size_bytes()
+            + size_of::<ZoneMasks>()
+    }
+
     fn get_value_count(&self) -> usize {
         self.postings.get_count() as usize
     }

@@ -70,7 +70,7 @@ impl TextSearcher<'_> {
             return Ok(list);
         }
         let list = Arc::new(self.derive_span_postings(view, postings, read_spans)?);
-        (segment.span_postings).offer_list(address, list.clone(), view.visible_count);
+        segment.span_postings.store_list(address, &list);
         Ok(list)
     }
 

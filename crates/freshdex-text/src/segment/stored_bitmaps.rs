@@ -4,6 +4,8 @@
 
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use freshdex_core::index_cache::{CachedIndex, INDEX_CACHE};
+
 /// Together they take at most 24 bytes per entry.
 const MAX_BITMAP_COUNT: usize = 192;
 /// A bitmap is stored if building it has cost as much as marking one posting per this many entries.
@@ -44,7 +46,7 @@ impl MatchBitmap {
 struct StoredBitmap {
     key: BitmapKey,
     work: usize,
-    matches: Arc<MatchBitmap>,
+    matches: CachedIndex<MatchBitmap>,
 }
 
 /// In ascending order of key.
@@ -57,7 +59,7 @@ impl StoredBitmaps {
         let index = bitmaps
             .binary_search_by_key(&&key, |stored| &stored.key)
             .ok()?;
-        Some(bitmaps[index].matches.clone())
+        bitmaps[index].matches.load_index()
     }
 
     /// Returns whether a bitmap that takes `work` would displace no more expensive one.
@@ -71,16 +73,11 @@ impl StoredBitmaps {
         if work * MAX_ENTRIES_PER_POSTING < 64 * matches.bitmap.len() {
             return;
         }
+        let matches = INDEX_CACHE.insert_index(matches, size_of_val(&matches.bitmap[..]));
         let mut bitmaps = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Err(index) = bitmaps.binary_search_by_key(&&key, |stored| &stored.key) {
-            bitmaps.insert(
-                index,
-                StoredBitmap {
-                    key,
-                    work,
-                    matches: matches.clone(),
-                },
-            );
+        match bitmaps.binary_search_by_key(&&key, |stored| &stored.key) {
+            Ok(index) => bitmaps[index].matches = matches,
+            Err(index) => bitmaps.insert(index, StoredBitmap { key, work, matches }),
         }
         if bitmaps.len() > MAX_BITMAP_COUNT
             && let Some(index) = (0..bitmaps.len()).min_by_key(|&index| bitmaps[index].work)

@@ -211,6 +211,7 @@ pub fn run(mut args: NodeArgs, available_core_count: usize) -> anyhow::Result<()
     args.validate_options()?;
     let share_bytes = args.memory_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
     args.api.memory_bytes = share_bytes.min(freshdex_cluster::measure_total_memory());
+    freshdex_core::index_cache::INDEX_CACHE.set_limit_bytes(args.api.memory_bytes / 4);
     args.api.response_timeout = args.query_timeout;
     let core_count = args
         .cores
