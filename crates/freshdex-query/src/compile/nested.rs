@@ -106,6 +106,7 @@ impl<'a> Compiler<'a> {
         let clause = Rc::new(NestedClause {
             object,
             node: children.node,
+            row_filter: children.row_filter.clone(),
             score_mode: query.score_mode,
             budget: self.context.budget,
         });

@@ -154,6 +154,15 @@ impl<'a> Filter<'a> {
         matches!(self, Self::AtLeast { filters, .. } if filters.is_empty())
     }
 
+    /// Returns true only if both are clones of one text clause or attribute filter.
+    pub fn is_same_leaf(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Attribute(left), Self::Attribute(right)) => Rc::ptr_eq(left, right),
+            (Self::Text(left), Self::Text(right)) => Rc::ptr_eq(left, right),
+            _ => false,
+        }
+    }
+
     /// Returns the filters that a row must all satisfy.
     pub fn get_conjuncts(&self) -> &[Self] {
         match self {

@@ -8,6 +8,7 @@ use super::combination::list_row_flags;
 use super::query::combine_child_scores;
 use super::{ChildBatch, ChildNode, NestedObject};
 use crate::Budget;
+use crate::filter::Filter;
 use crate::row_set::{BATCH_ROW_COUNT, retain_rows};
 
 /// Estimated cost of one clause for one row, and for each of its children.
@@ -17,6 +18,8 @@ const CHILD_NANOS: u64 = 1;
 pub(crate) struct NestedClause<'a> {
     pub object: NestedObject<'a>,
     pub node: ChildNode<'a>,
+    /// See [`super::ChildQuery::row_filter`].
+    pub row_filter: Filter<'a>,
     pub score_mode: ChildScoreMode,
     pub budget: &'a Budget<'a>,
 }

@@ -78,6 +78,8 @@ pub(crate) struct Ranker<'a> {
     pub(super) text_ranking: Option<TextRanking<'a>>,
     search_after: Option<SortCells<'a>>,
     pub(super) hit_limit: usize,
+    /// Set by a plan that has counted the matches up to the request's limit.
+    pub(super) match_count: Option<u64>,
     /// Set by an index scan that has passed many entries without a match.
     pub(super) sparse_range: Option<Box<SortRange<'a>>>,
     best: TopBuffer<Candidate<'a>>,
@@ -156,6 +158,7 @@ impl<'a> Ranker<'a> {
                 .flatten(),
             search_after,
             hit_limit,
+            match_count: None,
             sparse_range: None,
             best: TopBuffer::new(hit_limit),
             groups: request.collapse_field.map(create_groups).transpose()?,
@@ -253,10 +256,10 @@ impl<'a> Ranker<'a> {
         }
     }
 
-    /// Returns the number of matches if a plan has finished, and all of them are hits.
+    /// Returns the number of matches if a plan has finished, and has counted them or all of them are hits.
     pub fn get_complete_match_count(&self) -> Option<u64> {
         let has_all_matches = !self.is_full() && !self.has_search_after() && !self.is_collapsed();
-        has_all_matches.then(|| self.best.get_item_count() as u64)
+        (self.match_count).or(has_all_matches.then(|| self.best.get_item_count() as u64))
     }
 
     /// `excludes_ties` states that a row that ties with the threshold's first sort value follows the threshold.

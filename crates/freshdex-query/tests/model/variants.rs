@@ -219,10 +219,11 @@ impl View {
             tokens: tokens.clone(),
             minimum_match_count: minimum_match_count as u32,
         });
-        let request = build_request(
+        let mut request = build_request(
             self.create_nested(Vec::from_iter(text), filter, score_mode),
             *[1, 10, 200].choose(random).unwrap(),
         );
+        request.count_limit = *[0, 30, u64::MAX].choose(random).unwrap();
         let views = [ShardView {
             snapshot: self.snapshot.clone(),
             table: Default::default(),
@@ -233,15 +234,15 @@ impl View {
             PlanHint::ScanOnly,
         ]
         .map(|hint| run_search(&views, &request, hint));
-        assert!(
-            results.iter().all(|result| *result == results[0]),
-            "{request:?}"
-        );
-        assert_eq!(
-            results[0].match_count,
-            best_scores.len() as u64,
-            "{request:?}"
-        );
+        let limit_count = |count: u64| count.min(request.count_limit.saturating_add(1));
+        for result in &results {
+            assert_eq!(result.hits, results[0].hits, "{request:?}");
+            let counts = [result.match_count, best_scores.len() as u64].map(limit_count);
+            assert!(
+                counts[0] == counts[1] || request.count_limit == 0,
+                "{request:?}"
+            );
+        }
         assert_eq!(
             results[0].hits.len(),
             best_scores.len().min(request.limit as usize)

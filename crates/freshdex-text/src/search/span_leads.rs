@@ -21,16 +21,44 @@ struct ScoredList<'q> {
     postings: &'q Postings<'q>,
     spans: &'q SpanPostings,
     /// Parallel to the classes of `spans`.
-    class_scores: Vec<f32>,
+    class_bounds: Vec<Bound>,
     max_score: f32,
+}
+
+/// What some terms contribute to an entry.
+#[derive(Clone, Copy)]
+struct Bound {
+    /// The sum of each term's best score.
+    score: f32,
+    term_count: u32,
+    /// Has the bit of each child with all of the terms, modulo 64.
+    child_mask: u64,
 }
 
 impl ScoredList<'_> {
     #[inline]
-    fn find_best_score(&self, posting_index: usize) -> f32 {
-        let scores = (self.spans.get_class_indexes(posting_index).iter())
-            .map(|&index| self.class_scores[index as usize]);
-        scores.fold(0.0, |best, score| if score > best { score } else { best })
+    fn bound_posting(&self, posting_index: usize) -> Bound {
+        let bounds = self
+            .spans
+            .get_class_indexes(posting_index)
+            .iter()
+            .map(|&index| self.class_bounds[index as usize]);
+        bounds.fold(
+            Bound {
+                score: 0.0,
+                term_count: 1,
+                child_mask: 0,
+            },
+            |best, bound| Bound {
+                score: if bound.score > best.score {
+                    bound.score
+                } else {
+                    best.score
+                },
+                child_mask: best.child_mask | bound.child_mask,
+                ..best
+            },
+        )
     }
 }
 
@@ -38,19 +66,35 @@ impl ScoredList<'_> {
 #[derive(Default)]
 struct Candidates {
     ordinals: Vec<u32>,
-    /// The sum of the best scores so far, and the number of its terms.
-    sums: Vec<(f32, u32)>,
+    bounds: Vec<Bound>,
 }
 
 impl Candidates {
-    fn retain_sums(&mut self, predicate: impl Fn(f32, u32) -> bool) {
+    fn retain_entries(&mut self, predicate: impl Fn(u32, Bound) -> bool) {
         let positions = list_positions(
-            self.sums
-                .iter()
-                .map(|&(score, count)| predicate(score, count)),
+            (self.ordinals.iter().zip(&self.bounds))
+                .map(|(&ordinal, &bound)| predicate(ordinal, bound)),
         );
         retain_positions(&mut self.ordinals, &positions);
-        retain_positions(&mut self.sums, &positions);
+        retain_positions(&mut self.bounds, &positions);
+    }
+
+    fn add_list(&mut self, list: &ScoredList<'_>, hits: &mut Hits) {
+        list.postings.find_sorted_postings(&self.ordinals, hits);
+        list.spans.prefetch_postings(hits.get_posting_indexes());
+        for (&probe, &index) in hits
+            .get_probe_indexes()
+            .iter()
+            .zip(hits.get_posting_indexes())
+        {
+            let (sum, bound) = (
+                &mut self.bounds[probe as usize],
+                list.bound_posting(index as usize),
+            );
+            sum.score += bound.score;
+            sum.term_count += 1;
+            sum.child_mask &= bound.child_mask;
+        }
     }
 }
 
@@ -74,15 +118,20 @@ impl SpanQuery<'_> {
         for (slot, &weight) in self.slots.iter().zip(&self.weights) {
             for (postings, spans) in self.list_slot_postings(slot, source_index) {
                 let spans = spans.expect("a scored query has loaded its lists");
-                let classes = spans.classes.iter();
-                let class_scores = Vec::from_iter(classes.map(|class| {
-                    BOUND_FACTOR * bm25.compute_score_from_norm(weight, class.frequency, class.norm)
+                let class_bounds = Vec::from_iter(spans.classes.iter().map(|class| Bound {
+                    score: BOUND_FACTOR
+                        * bm25.compute_score_from_norm(weight, class.frequency, class.norm),
+                    term_count: 1,
+                    child_mask: 1 << (class.child_index % u64::BITS),
                 }));
-                let max_score = class_scores.iter().copied().fold(0.0, f32::max);
+                let max_score = class_bounds
+                    .iter()
+                    .map(|bound| bound.score)
+                    .fold(0.0, f32::max);
                 lists.push(ScoredList {
                     postings,
                     spans,
-                    class_scores,
+                    class_bounds,
                     max_score,
                 });
             }
@@ -91,11 +140,11 @@ impl SpanQuery<'_> {
         lists
     }
 
-    /// Passes at least the live rows in which a child matches with the minimum score to `visit`, each at most once.
-    /// `visit` returns the next minimum, which must not decrease.
+    /// Passes at least the live rows in which a child matches with the minimum score to `visit`, each at most once and with
+    /// a bound on that score. `visit` returns the next minimum, which must not decrease.
     pub fn visit_competitive_rows(
         &self,
-        mut visit: impl FnMut(&mut Vec<RowId>) -> f32,
+        mut visit: impl FnMut(&[RowId], &[f32]) -> f32,
     ) -> Result<()> {
         let searcher = &self.union.searcher;
         let minimum_match_count = self.get_minimum_match_count().unwrap_or(1);
@@ -130,42 +179,48 @@ impl SpanQuery<'_> {
                         return Ok(());
                     }
                     ordinals.clone_into(&mut candidates.ordinals);
-                    candidates.sums.clear();
-                    (candidates.sums).extend(
+                    candidates.bounds.clear();
+                    (candidates.bounds).extend(
                         (first_index..first_index + ordinals.len())
-                            .map(|index| (lead.find_best_score(index), 1)),
+                            .map(|index| lead.bound_posting(index)),
                     );
                     for next_index in lead_index + 1..=lists.len() {
                         let (later_score, later_count) = (
                             sum_max_scores(next_index),
                             (lists.len() - next_index) as u32,
                         );
-                        candidates.retain_sums(|score, count| {
-                            (score + later_score >= min_score)
-                                & (count + later_count >= minimum_match_count)
+                        candidates.retain_entries(|_, bound| {
+                            (bound.score + later_score >= min_score)
+                                & (bound.term_count + later_count >= minimum_match_count)
+                                & ((bound.child_mask != 0)
+                                    | (lists.len() > minimum_match_count as usize))
                         });
                         if let Some(list) = lists.get(next_index) {
-                            list.postings.find_postings(&candidates.ordinals, &mut hits);
-                            for (&probe, &index) in hits
-                                .get_probe_indexes()
-                                .iter()
-                                .zip(hits.get_posting_indexes())
-                            {
-                                let (score, count) = &mut candidates.sums[probe as usize];
-                                (*score, *count) =
-                                    (*score + list.find_best_score(index as usize), *count + 1);
-                            }
+                            candidates.add_list(list, &mut hits);
                         }
                     }
                     for list in &lists[..lead_index] {
-                        list.postings.find_postings(&candidates.ordinals, &mut hits);
+                        list.postings
+                            .find_sorted_postings(&candidates.ordinals, &mut hits);
                         (hits.get_probe_indexes().iter())
-                            .for_each(|&probe| candidates.sums[probe as usize].1 = 0);
-                        candidates.retain_sums(|_, count| count > 0);
+                            .for_each(|&probe| candidates.bounds[probe as usize].term_count = 0);
+                        candidates.retain_entries(|_, bound| bound.term_count > 0);
                     }
-                    view.convert_to_live_rows(&mut candidates.ordinals, &*searcher.is_live);
+                    view.prefetch_rows(&candidates.ordinals);
+                    candidates.retain_entries(|ordinal, _| {
+                        view.is_entry_live(ordinal, &*searcher.is_live)
+                    });
                     if !candidates.ordinals.is_empty() {
-                        min_score = visit(&mut candidates.ordinals);
+                        let row_ids = Vec::from_iter(
+                            candidates
+                                .ordinals
+                                .iter()
+                                .map(|&ordinal| view.get_row_id(ordinal)),
+                        );
+                        min_score = visit(
+                            &row_ids,
+                            &Vec::from_iter(candidates.bounds.iter().map(|bound| bound.score)),
+                        );
                     }
                     Ok(())
                 })?;

@@ -13,7 +13,6 @@ use super::{EntryAddress, NO_MATCH, TextQuery, TextSearcher};
 use crate::FieldStatistics;
 use crate::postings::positions::read_positions;
 use crate::postings::{Hits, PositionReader, Postings};
-use crate::prefetch::prefetch_element;
 use crate::segment::SpanPostings;
 
 /// A query without scores reads the positions if it has more terms, as a prefix can.
@@ -255,11 +254,7 @@ impl<'a> SpanQuery<'a> {
                             (batch.indexes[probe as usize] as usize, index as usize)
                         });
                         if let Some(spans) = spans.filter(|_| !reads_positions) {
-                            (pairs.clone())
-                                .for_each(|(_, index)| prefetch_element(&spans.starts, index));
-                            (pairs.clone()).for_each(|(_, index)| {
-                                prefetch_element(&spans.class_indexes, spans.starts[index] as usize)
-                            });
+                            spans.prefetch_postings(hits.get_posting_indexes());
                             for (row_index, index) in pairs {
                                 for &class_index in spans.get_class_indexes(index) {
                                     let class = spans.classes[class_index as usize];

@@ -8,6 +8,8 @@ use freshdex_core::Version;
 use freshdex_core::index_cache::{CachedIndex, INDEX_CACHE};
 use parking_lot::Mutex;
 
+use crate::prefetch::prefetch_element;
+
 /// What the score of a term in one child depends on.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SpanClass {
@@ -34,6 +36,15 @@ impl SpanPostings {
     pub fn get_class_indexes(&self, posting_index: usize) -> &[u32] {
         &self.class_indexes
             [self.starts[posting_index] as usize..self.starts[posting_index + 1] as usize]
+    }
+
+    /// Requests what [`Self::get_class_indexes`] reads.
+    #[inline]
+    pub fn prefetch_postings(&self, posting_indexes: &[u32]) {
+        let indexes = posting_indexes.iter().map(|&index| index as usize);
+        (indexes.clone()).for_each(|index| prefetch_element(&self.starts, index));
+        indexes
+            .for_each(|index| prefetch_element(&self.class_indexes, self.starts[index] as usize));
     }
 
     fn get_size_bytes(&self) -> usize {
