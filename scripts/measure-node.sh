@@ -10,7 +10,14 @@ print_usage() {
 Usage: scripts/measure-node.sh [OPTION VALUE]... PHASE...
 
 A PHASE is one argument: a name, then flags of `freshdex bench`, such as "peak --write-rate 150000 --duration 180s".
-The phases run in order on the same table.
+The phases run in order on the same table. A name that starts with one of these words adds an operation:
+
+  paused                stops each node for 20-100 ms at random; see --pause-percent
+  retention             sets index.history_retention for the phase
+  restart, replace      kills a standby that gets no requests, and starts it with its cache, or with an empty one
+  snapshot, clone, restore, rebuild    sends that request
+
+The last two groups begin 10 s into the phase, and print their duration and the growth of the store.
 
   --freshdex FILE       the binary of the store and the load generator     [target/release/freshdex]
   --node-binary FILE    the binary of the nodes                            [that of --freshdex]
@@ -22,7 +29,7 @@ The phases run in order on the same table.
   --client-cpus LIST    CPUs of the load generator                         [16-27]
   --store-cpus LIST     CPUs of the store                                  [28-31]
   --rows N              rows in the table                                  [2000000]
-  --pause-percent N     stops each node for 20-100 ms at random, for N% of each phase whose name starts with "paused"  [15]
+  --pause-percent N     share of the time that a "paused" phase stops a node  [15]
   --details LIST        further lines per phase: threads, windows
   --output-dir DIR      reports, logs and, during the run, the data        [a new temporary directory]
   --seed N              seed of the rows and the requests                  [random]
@@ -44,7 +51,7 @@ phases=()
 node_pids=()
 store_pids=()
 pauser_pids=()
-url_arguments=()
+node_urls=()
 exit_status=0
 
 parse_options() {
@@ -71,22 +78,22 @@ start_store() {
     store_pids=("$!")
 }
 
-# start_node CPU_LIST
+# start_node INDEX
 start_node() {
-    local index=${#node_pids[@]} flags
+    local index=$1 flags
     local port=$((options[port] + 1 + 2 * index))
     read -ra flags <<<"${options[node-flags]}"
-    taskset -c "$1" "${options[node-binary]:-${options[freshdex]}}" node --node-id "node$index" \
+    taskset -c "${cpu_lists[index]}" "${options[node-binary]:-${options[freshdex]}}" node --node-id "node$index" \
         --store s3://freshdex/node --store-endpoint "http://127.0.0.1:${options[port]}" \
         --cache-dir "$data_directory/cache$index" --listen "127.0.0.1:$port" --peer-listen "127.0.0.1:$((port + 1))" \
         "${flags[@]}" >>"$output_directory/server.log" 2>&1 &
-    node_pids+=("$!")
-    url_arguments+=(--url "http://127.0.0.1:$port")
+    node_pids[index]=$!
+    node_urls[index]=http://127.0.0.1:$port
 }
 
 # An index that is created before all nodes have joined would move its shards during the load.
 wait_for_nodes() {
-    until [[ $(curl --silent "${url_arguments[1]}/_cluster/health" | jq .number_of_nodes) == "${#node_pids[@]}" ]]; do
+    until [[ $(curl --silent "${node_urls[0]}/_cluster/health" | jq .number_of_nodes) == "${#node_pids[@]}" ]]; do
         ((SECONDS < 60)) || exit_with_error "the nodes did not form a cluster; see $output_directory/server.log"
         sleep 0.2
     done
@@ -123,8 +130,68 @@ stop_pausers() {
     pauser_pids=()
 }
 
+# send_request METHOD PATH [BODY]
+send_request() {
+    curl --silent --show-error --fail-with-body --request "$1" "${client_urls[0]}$2" \
+        --header 'Content-Type: application/json' --data "${3-}"
+}
+
+set_retention() {
+    send_request PUT /listings/_settings "{\"index.history_retention\": $1}" >/dev/null
+}
+
+find_standby_index() {
+    send_request GET /_freshdex/shards | jq --raw-output '.shards[0].standbys[0] | ltrimstr("node")'
+}
+
+# wait_for_status STATUS
+wait_for_status() {
+    until [[ $(send_request GET /_cluster/health | jq --raw-output .status) == "$1" ]]; do
+        sleep 0.1
+    done
+}
+
+# kill_standby PHASE_NAME INDEX
+kill_standby() {
+    kill -KILL "${node_pids[$2]}"
+    wait "${node_pids[$2]}" 2>/dev/null || true
+    [[ $1 != replace* ]] || rm -rf "$data_directory/cache$2"
+    wait_for_status yellow
+}
+
+# run_operation PHASE_NAME STANDBY_INDEX
+run_operation() {
+    case $1 in
+    restart* | replace*) start_node "$2" && wait_for_status green ;;
+    snapshot*)
+        send_request PUT /_snapshot/local '{"type": "store"}' &&
+            send_request PUT "/_snapshot/local/$1?wait_for_completion=true" '{"indices": "listings"}'
+        ;;
+    clone*) send_request POST /listings/_clone/copy '{}' ;;
+    restore*) send_request POST /_freshdex/restore/listings/copy "{\"time\": \"$(date -u -d '2 seconds ago' +%FT%TZ)\"}" ;;
+    rebuild*)
+        send_request POST /_freshdex/rebuild/listings \
+            '{"mappings": {"properties": {"text": {"type": "text", "analyzer": "whitespace"}}}}'
+        ;;
+    esac
+}
+
+get_store_mib() {
+    { du --summarize --block-size=1M "$data_directory/store" 2>/dev/null || true; } | cut -f 1
+}
+
+# measure_operation PHASE_NAME STANDBY_INDEX
+measure_operation() {
+    local start_mib start_millis response
+    sleep 10
+    [[ -z $2 ]] || kill_standby "$1" "$2"
+    start_mib=$(get_store_mib) start_millis=$(date +%s%3N) response=$output_directory/$1.response
+    run_operation "$1" "$2" >"$response" || { exit_status=1; cat "$response"; }
+    echo " $1 took $(($(date +%s%3N) - start_millis)) ms; the store grew by $(($(get_store_mib) - start_mib)) of $start_mib MiB"
+}
+
 run_bench() {
-    taskset -c "${options[client-cpus]}" "${options[freshdex]}" bench "${url_arguments[@]}" --seed "${options[seed]}" \
+    taskset -c "${options[client-cpus]}" "${options[freshdex]}" bench --url "${client_urls[@]}" --seed "${options[seed]}" \
         --rows "${options[rows]}" "$@" >>"$output_directory/bench.log" 2>&1
 }
 
@@ -174,14 +241,26 @@ print_report() {
 
 # measure_phase NAME FLAG...
 measure_phase() {
-    local report=$output_directory/$1.json ticks
+    local report=$output_directory/$1.json ticks bench_pid standby_index="" client_urls=("${node_urls[@]}")
+    if [[ $1 =~ ^(restart|replace) ]]; then
+        ((${#node_urls[@]} > 1)) || exit_with_error "phase $1 needs two nodes; see --standby-cpus"
+        standby_index=$(find_standby_index)
+        client_urls=("${node_urls[@]:0:standby_index}" "${node_urls[@]:standby_index+1}")
+    fi
+    [[ ! $1 =~ ^(retention|restore) ]] || set_retention '"1h"'
     ticks=$(list_thread_ticks -1)
     rm -f "$report"
     [[ $1 != paused* ]] || start_pausers
-    run_bench --skip-load --json-file "$report" "${@:2}" || { exit_status=1; tail -n 1 "$output_directory/bench.log"; }
+    run_bench --skip-load --json-file "$report" "${@:2}" &
+    bench_pid=$!
+    [[ ! $1 =~ ^(restart|replace|snapshot|clone|restore|rebuild) ]] || measure_operation "$1" "$standby_index"
+    wait "$bench_pid" || { exit_status=1; tail -n 1 "$output_directory/bench.log"; }
     stop_pausers
     [[ ! -s $report ]] || print_report "$1" "$report"
     [[ ${options[details]} != *threads* ]] || { echo "$ticks"; list_thread_ticks 1; } | print_thread_shares
+    [[ ! $1 =~ ^(retention|restore) ]] || set_retention null
+    [[ ! $1 =~ ^(clone|restore) ]] || send_request DELETE '/copy?ignore_unavailable=true' >/dev/null
+    [[ $1 != snapshot* ]] || send_request DELETE "/_snapshot/local/$1" >/dev/null
 }
 
 parse_options "$@"
@@ -190,9 +269,11 @@ mkdir -p "$output_directory"
 data_directory=$(mktemp -d "$output_directory/data.XXXXXX")
 trap stop_servers EXIT
 start_store
-for cpu_list in ${options[node-cpus]} ${options[standby-cpus]}; do
-    start_node "$cpu_list"
+read -ra cpu_lists <<<"${options[node-cpus]} ${options[standby-cpus]}"
+for node_index in "${!cpu_lists[@]}"; do
+    start_node "$node_index"
 done
+client_urls=("${node_urls[@]}")
 wait_for_nodes
 read -ra load_flags <<<"${options[load-flags]}"
 run_bench --load-only --replicas "$((${#node_pids[@]} > 1))" "${load_flags[@]}" ||
