@@ -28,6 +28,8 @@ BULK_ROW_COUNT = 20
 MIN_PAUSE_SECONDS = 0.15
 STALL_SECONDS = 0.2
 GREEN_TIMEOUT_SECONDS = 120
+# Hundreds of processes that start at once would saturate the machine and its store.
+START_GROUP_SIZE = 16
 SEARCH_BODY = json.dumps({"size": 1, "query": {"range": {"price": {"gte": 990}}}})
 
 
@@ -84,16 +86,18 @@ class Cluster:
             command += ["--store=s3://freshdex/pauses", f"--store-endpoint=http://{store_address}"]
             command += [f"--listen=127.0.0.1:{port}", f"--peer-listen=127.0.0.1:{port + 1}", "--memory-mib=2048"]
             self.nodes.append(Node(name, port, command, self.start_process(name, command)))
+            if len(self.nodes) % START_GROUP_SIZE == 0:
+                await self.wait_until_green(self.nodes[-START_GROUP_SIZE:])
         await self.wait_until_green()
         settings = {"number_of_shards": options.shards, "number_of_replicas": 1}
         definition = {"settings": settings, "mappings": {"properties": {"price": {"type": "integer"}}}}
         await self.nodes[0].send_request("PUT", "/products", json.dumps(definition))
         await self.wait_until_green()
 
-    async def wait_until_green(self) -> None:
+    async def wait_until_green(self, nodes: list[Node] | None = None) -> None:
         path = f"/_cluster/health?wait_for_status=green&wait_for_nodes={len(self.nodes)}&timeout=1s"
         async with asyncio.timeout(GREEN_TIMEOUT_SECONDS):
-            for node in self.nodes:
+            for node in nodes or self.nodes:
                 for request_path in ["/_freshdex/ready", path]:
                     while not await try_request(node, "GET", request_path):
                         await asyncio.sleep(0.1)

@@ -35,6 +35,9 @@ const SUSPICION_DELAY: Duration = TIMINGS.suspicion_delay;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A node that leaves the election to others sends its store requests this many times less often.
+const PASSIVE_INTERVAL_FACTOR: u32 = 3;
+
 /// After this many probes under one version of the record, a node claims without a quorum.
 const MINORITY_PROBE_COUNT: u32 = 15;
 
@@ -274,15 +277,18 @@ impl Candidate {
             return self.finish_read(context, result);
         }
         let is_suspected = context.now >= self.suspicion_time;
+        let mut interval_factor = 1;
         if is_suspected {
             let contention = self.poll_contention(context);
             self.ping_peers(context, contention.is_some());
             if let Some(contention) = contention {
                 self.poll_claim(context, is_draining, contention);
+            } else {
+                interval_factor = PASSIVE_INTERVAL_FACTOR;
             }
-            self.poll_read(context);
+            self.poll_read(context, POLL_INTERVAL * interval_factor);
         }
-        self.poll_probe(context, is_suspected);
+        self.poll_probe(context, is_suspected, PROBE_INTERVAL * interval_factor);
         Ok(())
     }
 
@@ -331,9 +337,9 @@ impl Candidate {
         }
     }
 
-    fn poll_read(&mut self, context: &Context) {
+    fn poll_read(&mut self, context: &Context, interval: Duration) {
         if self.read.is_none() && self.claim.is_none() && context.now >= self.next_read_time {
-            self.next_read_time = context.now + POLL_INTERVAL;
+            self.next_read_time = context.now + interval;
             let known = context.state.clone();
             let versions = context.config.get_supported_versions();
             self.read = Some(StoreTask::spawn(&self.host, |host| async move {
@@ -408,7 +414,7 @@ impl Candidate {
     }
 
     /// Shows that the store accepts this node's PUTs while the holder renews nothing.
-    fn poll_probe(&mut self, context: &Context, is_suspected: bool) {
+    fn poll_probe(&mut self, context: &Context, is_suspected: bool, interval: Duration) {
         if let Some(version) = StoreTask::take_result(&mut self.probe) {
             self.observer.record_probe(version);
         }
@@ -422,7 +428,7 @@ impl Candidate {
             && self.probe.is_none()
             && context.now >= self.next_probe_time
         {
-            self.next_probe_time = context.now + PROBE_INTERVAL;
+            self.next_probe_time = context.now + interval;
             self.probe = Some(
                 self.registry
                     .write_registration(context, self.observer.get_version()),

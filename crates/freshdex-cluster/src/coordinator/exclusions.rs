@@ -76,6 +76,8 @@ struct Exclusion {
     /// The shard's epoch at the last failure.
     epoch: Epoch,
     failure_time: Time,
+    /// The failure, or the last backlog of the node's standby since. As the owner, the node would stop writes with that.
+    start_time: Time,
     period: Duration,
     probe_task: Option<StoreTask<()>>,
     /// A probe has succeeded since the delay of a drain's retry ended.
@@ -118,6 +120,7 @@ impl Exclusions {
         let exclusion = Exclusion {
             epoch,
             failure_time: now,
+            start_time: now,
             period: period.min(EXCLUSION_PERIOD * MAX_BACKOFF_FACTOR),
             probe_task: None,
             is_retry_due: false,
@@ -138,7 +141,7 @@ impl Exclusions {
 
     pub(super) fn list_excluded_nodes(&self, now: Time, key: ShardKey) -> Vec<NodeId> {
         (self.by_shard.get(&key).into_iter().flatten())
-            .filter(|(_, exclusion)| now < exclusion.failure_time + exclusion.period)
+            .filter(|(_, exclusion)| now < exclusion.start_time + exclusion.period)
             .map(|(node_id, _)| *node_id)
             .collect()
     }
@@ -183,7 +186,7 @@ impl Exclusions {
     fn remove_expired_entries(&mut self, now: Time) {
         self.by_shard.retain(|_, exclusions| {
             exclusions.retain(|_, exclusion| {
-                now < exclusion.failure_time + exclusion.period * RETAINED_PERIOD_COUNT
+                now < exclusion.start_time + exclusion.period * RETAINED_PERIOD_COUNT
             });
             !exclusions.is_empty()
         });
@@ -306,6 +309,13 @@ impl Coordinator {
         };
         for (key, placement) in indexes.iter().flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
+            for (&node_id, exclusion) in
+                self.exclusions.by_shard.get_mut(&key).into_iter().flatten()
+            {
+                if placement.standbys.contains(&node_id) && shard.has_backlog(node_id) {
+                    exclusion.start_time = now;
+                }
+            }
             let has_fallback = self
                 .exclusions
                 .find_draining_fallback(placement.owner)

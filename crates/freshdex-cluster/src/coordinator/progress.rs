@@ -411,6 +411,11 @@ impl ShardProgress {
         (!replica.is_pressure_shared).then_some(replica.pressure)
     }
 
+    /// Returns whether the memtables or runs of a node's replica are above their limits, whatever the cause.
+    pub(super) fn has_backlog(&self, node_id: NodeId) -> bool {
+        (self.replicas.get(&node_id)).is_some_and(|replica| replica.pressure > 0.0)
+    }
+
     /// Returns whether the shard has no batch of its own left that would raise its watermark to `timestamp`.
     fn is_idle_before(&self, placement: &Placement, timestamp: Timestamp) -> bool {
         let owner = placement.owner.and_then(|owner| self.replicas.get(&owner));

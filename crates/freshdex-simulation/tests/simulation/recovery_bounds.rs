@@ -357,7 +357,7 @@ fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> 
         ..create_node_config()
     };
     run_simulation(seed, async |random| {
-        let cluster = Cluster::start(random, config, 5);
+        let cluster = Cluster::start(random, config, 3 + 2 * (seed as usize % 2));
         let index = LoadedIndex::create(&cluster, 3).await?;
         let list_epochs = async || {
             let shards = cluster.wait_until_green().await?.shards;
@@ -365,6 +365,8 @@ fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> 
         };
         let epochs = list_epochs().await?;
         let gateway = cluster.find_node(index.standby).unwrap();
+        // The former owner's first exclusion ends within the longer duration.
+        let load_duration = if is_shared { 35 * SECOND } else { 60 * SECOND };
         let slow_down = async {
             sleep(8 * SECOND).await;
             for node in cluster.list_gateways() {
@@ -376,11 +378,16 @@ fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> 
                 }
             }
         };
-        let (writes, ()) = futures::join!(index.send_load(&gateway, 35 * SECOND), slow_down);
+        let (writes, ()) = futures::join!(index.send_load(&gateway, load_duration), slow_down);
         if !is_shared {
             let slow_write = writes?.into_iter().find(|(_, latency)| *latency > SECOND);
             ensure!(slow_write.is_none(), "a write was delayed: {slow_write:?}");
         }
+        for node in cluster.list_gateways() {
+            node.process.set_pool_delay(Pool::Flush, Duration::ZERO);
+        }
+        // The delayed jobs end.
+        sleep(load_duration).await;
         Ok(list_epochs().await? != epochs)
     })
 }
