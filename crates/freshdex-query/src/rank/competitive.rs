@@ -165,6 +165,7 @@ impl<'a> Ranker<'a> {
     }
 
     fn retain_rows_in_range(&self, range: CompetitiveRange<'_>, row_ids: &mut Vec<RowId>) {
+        let is_nested = matches!(range.source, SortSource::Nested(_));
         let range = range.widen_to_rows();
         let attribute = match range.source {
             _ if range.is_unbounded() => return,
@@ -187,6 +188,15 @@ impl<'a> Ranker<'a> {
         }
         let ((lower, upper), contains_missing) =
             (range.get_numbers().into_inner(), range.contains_value(None));
+        // Reading a row's list costs a fraction of selecting its children.
+        if is_nested {
+            let is_in_range = |value: &i64| (lower..=upper).contains(value);
+            return attribute.retain_rows_by_values(
+                row_ids,
+                |_| {},
+                |values| values.iter().any(is_in_range) || values.is_empty() && contains_missing,
+            );
+        }
         attribute.retain_rows(row_ids, |_, cell| match cell {
             MISSING_CELL => contains_missing,
             cell => (cell == MULTIPLE_CELL) | (lower <= cell) & (cell <= upper),
