@@ -242,10 +242,10 @@ fn collection_converts_to_a_string_as_in_java() {
         assert_eq!(run_script(&text).unwrap()["r"], expected, "{text}");
     }
     for (text, expected_reason) in [
-        ("def l = []; l.add(l); '' + l", "contains itself"),
-        ("def m = [:]; m.m = m; '' + m", "contains itself"),
+        ("def l = []; l.add(l); return '' + l", "contains itself"),
+        ("def m = [:]; m.m = m; return '' + m", "contains itself"),
         (
-            "def l = []; for (int i = 0; i < 19; i++) { l = [l, l, l] } '' + l",
+            "def l = []; for (int i = 0; i < 19; i++) { l = [l, l, l] } return '' + l",
             "bytes read",
         ),
     ] {
