@@ -24,10 +24,21 @@ The floor is one PUT per node and interval, which is 120 a second at 25 ms, and 
 An exhaustive model has one shard with two segments, two pools of up to five objects, seals at any position, trimming, a claimant and a drain. In 5.3M states a replay has every voted record, and each of nine rules fails without it.
 It has no lost objects, and no repetition within the pool.
 
+A second model combines the pool with a link, sections, flushes, delayed deletes, a claimant that starts at a standby's position, late copies of fragments and a standby that catches up.
+It has up to five positions and two pool objects. In 29M states a replay has every voted record, and each of seven rules fails without it, among them the three under "What failed".
+
 ## Result
 
-One node, 334 single-shard indexes and 167 Zipf writes/s for 310 s, which is a third of the target's load; one run on an overloaded machine. It sent 56 PUTs and 8 LISTs a second, the lease's 7 included,
-and 47 and none between the flushes. The write p50 / p99 was 68 / 105 ms. Three nodes took each other for slow there, so their rate and failover are not measured.
+`scripts/measure_scale.py indexes BINARY --indexes 1000 --rate 500 --load-seconds 620`, three nodes, one run on an overloaded machine:
+
+| Per second | Before | Mean of 620 s | Between flushes | Idle |
+|---|---|---|---|---|
+| PUTs, the lease's 7 included | 1,000 | 160 | 126 | 7 |
+| LISTs | 260 | 18 | 0 | 0 |
+
+The write p50 / p99 was 72 / 195 ms, and 7 of 310,000 writes failed, for a reason that was not recorded.
+
+Each commit still costs two LISTs. Without them, an owner would have to remember its garbage, and would find no late PUT, lost file or lost seal at a flush. They are a tenth of the requests, and the target of 200 holds with them.
 
 ## What failed
 
@@ -35,8 +46,13 @@ and 47 and none between the flushes. The write p50 / p99 was 68 / 105 ms. Three 
   It stored the fragments in the shared log, and the index stayed red. An independent history check found that. A segment is now pooled only after one in the shard's own directory.
 - The model never collected the shard's own log. A claimant's copy of the fragments fences like a seal, but is deleted after a flush, and a paused owner's PUT then succeeded.
   One of about 2,500 random seeds lost a write that way, with a stopped clock. The owner now reads the manifest after storing such a segment.
+- Every reader assumed that a position has one content for ever. A pooled one has two, and after its collection a late PUT can store the other. A standby whose log expired during its read could apply that.
+  Only the combined model showed it. The standby now reads the manifest again before it applies what it has read, once for up to 16 MiB.
+- The coordinator drains a running node's pool only once that has a successor. A node with too few indexes left started none, and its sealed pool stayed. One of about 550 random seeds found that.
+- The first failovers took 2.7-8 s. All takeovers waited for the pool's read, which ran on the transfer thread behind the opening of 330 new standbys. See [many-indexes.md](many-indexes.md).
 
 ## Open
 
 - A takeover without a handover seals the pool of a running owner, whose other shards then each store a segment and flush once.
 - A lost pool has no repair marker, so its objects must return from the newest to the oldest.
+- While the store refuses all PUTs to one shard's log, its open segment keeps an idle or sealed pool from being collected.
