@@ -1,6 +1,7 @@
 //! Elections and drains during other faults, in clusters of two to five nodes.
 
 mod cluster_size;
+mod isolated_claimants;
 
 use std::time::Duration;
 
