@@ -136,6 +136,28 @@ fn planned_moves_seal_no_shared_log() {
 }
 
 #[test]
+fn log_continues_in_the_directory_of_a_shard_after_its_last_section() {
+    let config = NodeConfig {
+        freeze_interval: 60 * SECOND,
+        ..create_sharing_config()
+    };
+    run_directed_with_config(4, THREE_NODES, &config, async |fixture| {
+        let (workload, gateway) = (&fixture.workload, fixture.choose_other_node());
+        fixture.send_writes(&gateway, SECOND).await;
+        // The idle shards leave their shared logs.
+        sleep(4 * SECOND).await;
+        ensure!(workload.send_write(&gateway).await, "a write failed");
+        workload.cluster.kill_node(fixture.owner.process.machine);
+        sleep(3 * SECOND).await;
+        ensure!(workload.send_read(&gateway).await, "a read failed");
+        let (seals, segments) = fixture.list_shared_objects();
+        ensure!(!segments.is_empty(), "incomplete schedule: no shared log");
+        ensure!(seals.is_empty(), "{:?}", seals.keys());
+        Ok(())
+    });
+}
+
+#[test]
 fn acknowledged_section_survives_without_its_own_object() {
     run_directed_with_config(12, THREE_NODES, &create_sharing_config(), async |fixture| {
         let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
