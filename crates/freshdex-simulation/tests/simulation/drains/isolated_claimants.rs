@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use freshdex_simulation::store::{Method, StoreFault};
+use anyhow::{Context, Result, ensure};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::sleep;
 
 use super::{LOSS, MILLISECOND, SEED_COUNT, create_topology};
@@ -27,15 +27,26 @@ impl Fixture {
             (request.machine != isolated && request.method == Method::Get)
                 .then_some(StoreFault::Hold)
         });
-        sleep(CLAIM_DELAY + SECOND / 2).await;
+        let node = self.workload.cluster.find_node(isolated);
+        let node = node.context("the isolated node is running")?;
+        for _ in 0..(CLAIM_DELAY + SECOND).as_millis() / 10 {
+            sleep(10 * MILLISECOND).await;
+            ensure!(!node.is_coordinator(), "the isolated node was elected");
+        }
         self.check_requests_succeed(&[isolated], 3 * SECOND).await?;
         sleep(20 * SECOND).await;
         Ok(())
     }
 
-    /// Drains the coordinator, and calls `on_release` when it gives up the lease.
+    /// Drains the coordinator, and calls `on_release` when it gives up the lease. No voter can succeed it earlier.
     async fn drain_coordinator(&self, on_release: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
         let coordinator = self.find_coordinator();
+        let holder = coordinator.clone();
+        (self.workload.cluster.store).add_rule(8 * SECOND, move |request| {
+            let is_candidate = request.machine != holder.process.machine;
+            (is_candidate && request.object_kind == ObjectKind::Lease && holder.is_coordinator())
+                .then_some(StoreFault::Fail)
+        });
         let await_release = async {
             while coordinator.is_coordinator() {
                 sleep(MILLISECOND).await;
@@ -66,6 +77,10 @@ fn member_that_does_not_reach_the_holder_claims_no_released_lease() {
         let isolated = fixture.list_machines_except(&fixture.find_coordinator())[0];
         let on_release = async || {
             fixture.isolate_machine(isolated);
+            // The answers to its earlier pings expire meanwhile.
+            (fixture.workload.cluster.store).add_rule(600 * MILLISECOND, move |request| {
+                (request.machine == isolated).then_some(StoreFault::Hold)
+            });
             fixture.check_election_without(isolated).await
         };
         fixture.drain_coordinator(on_release).await

@@ -645,6 +645,10 @@ fn paused_owner_cannot_store_its_open_segment_after_that_is_collected() {
             (request.machine == owner[0] && request.object_kind == ObjectKind::Segment)
                 .then_some(StoreFault::Hold)
         });
+        // The owner would otherwise learn of its successor from the store.
+        workload.cluster.store.add_rule(9 * SECOND, move |request| {
+            (request.machine == owner[0]).then_some(StoreFault::Hold)
+        });
         drop(workload.send_write(&fixture.owner));
         ensure!(workload.send_write(&gateway).await, "a write failed");
         fixture.flush_index().await?;
