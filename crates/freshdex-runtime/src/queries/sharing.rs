@@ -7,6 +7,10 @@ use std::time::Duration;
 
 use super::{QueryControl, Slot, Waiter};
 
+/// Workers leave this part of the slots free. A worker of a long query passes its slot on only when it runs, and it gets
+/// no CPU during a burst of short queries or while it waits for the disk. See `journal/release-machines.md`.
+const RESERVED_SLOT_DIVISOR: usize = 4;
+
 type SharedWork<'a> = &'a (dyn Fn(&QueryControl<'_>) + Sync + 'a);
 
 struct Scope {
@@ -59,7 +63,7 @@ impl QueryControl<'_> {
         self.used_time.set(self.used_time.get() + worker_time);
     }
 
-    /// Returns false if no slot is free.
+    /// Returns false if only the reserved slots are free.
     fn start_worker(&self, scope: &Arc<Scope>) -> bool {
         let thread_index = self.query.worker_count.fetch_add(1, Relaxed) + 1;
         let (scope, query, used_time) = (scope.clone(), self.query.clone(), self.used_time.get());
@@ -75,8 +79,9 @@ impl QueryControl<'_> {
             (scope.worker_cpu_nanos).fetch_add(cpu_time.as_nanos() as u64, Relaxed);
         };
         let scheduler = &self.query.scheduler;
+        let reserved_slot_count = scheduler.runtime.get_core_count() / RESERVED_SLOT_DIVISOR;
         let mut state = scheduler.lock_state();
-        let has_free_slot = state.free_slot_count > 0;
+        let has_free_slot = state.free_slot_count > reserved_slot_count;
         if has_free_slot {
             state.free_slot_count -= 1;
             let slot = Slot(scheduler.clone());

@@ -184,6 +184,28 @@ fn idle_cores_share_borrowed_work_and_end_before_a_panic_leaves_the_scope() {
 }
 
 #[test]
+fn short_query_gets_a_slot_while_a_shared_query_and_its_workers_are_blocked() {
+    let fixture = Fixture::new(4);
+    let barrier = Arc::new(std::sync::RwLock::new(()));
+    let (guard, query_barrier) = (barrier.write().unwrap(), barrier.clone());
+    let (sender, started) = mpsc::channel();
+    let shared = fixture.spawn_query(create_options(1, FirstSlice::Scheduled), move |control| {
+        let block_thread = || drop(query_barrier.read());
+        control.share_work(8, &|_| block_thread(), || {
+            sender.send(()).unwrap();
+            block_thread();
+        });
+    });
+    started.recv().unwrap();
+    assert_eq!(fixture.scheduler.lock_state().free_slot_count, 1);
+    let short = fixture.spawn_query(create_options(2, FirstSlice::Scheduled), |_| 7);
+    assert_eq!(short.wait_for_result(), Ok(7));
+    drop(guard);
+    assert_eq!(shared.wait_for_result(), Ok(()));
+    fixture.wait_until_idle();
+}
+
+#[test]
 fn concurrent_shared_and_cancelled_queries_return_every_slot() {
     let fixture = Fixture::new(3);
     let spawn_query = |index: u64| {
