@@ -30,7 +30,7 @@ One segment, two later epochs, two terms, and seals that are lost at any time; u
 | After its lease has ended on its own clock | Safe | Safe | Safe |
 | Before that | **Unsafe** | Safe; on three nodes unless a minority takes over | **Unsafe** if it still reaches a node that does not know |
 
-In the unsafe cases the owner has received exactly the replies of a healthy run, so only a GET or more nodes could tell them apart. [guarantees.md](../docs/guarantees.md#what-no-node-can-prevent) states that, and a
+In the unsafe cases the owner has received exactly the replies of a healthy run, so only a GET or more nodes could tell them apart. [known-issues.md](../docs/known-issues.md#a-lost-write) states that, and a
 simulation shows it on five nodes. The model fails without each of ten conditions: any confirmation, its start after the reply, the decided instead of the durable state, the lease, the successor's answer,
 the limit of one later epoch, the voter's answer, the terms that the owner and a witness know, and a manifest without any later claim.
 
