@@ -362,7 +362,7 @@ impl FileStore for DiskDirectory {
 
     fn open_queried_file(&self, file: &FileReference) -> io::Result<(Bytes, CopyState)> {
         let mapping = self.map_file(&file.name, Population::OnDemand)?;
-        self.copies.add_file(&mapping, file)?;
+        (self.copies).add_file(&mapping, file, self.path.join(&file.name))?;
         let copy_state = mapping.copy_state.clone();
         Ok((mapping.into_bytes(), copy_state))
     }

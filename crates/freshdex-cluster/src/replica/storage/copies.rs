@@ -4,7 +4,9 @@
 //! part of the capacity free, and are released when the heap grows into it.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -12,16 +14,24 @@ use freshdex_shard::{FileReference, Priority};
 use parking_lot::Mutex;
 
 use super::mapping::FileMapping;
+use super::pages::HUGE_PAGE_BYTES;
 use super::retired_copies::RetiredCopies;
 
 /// The heap can grow by this much between two ticks.
 const MIN_FREE_BYTES: u64 = 512 << 20;
+
+/// The kernel evicts only pages that it has written, and the first eviction starts their writing. The interval grows
+/// with a file's age, up to this many ticks, because the scrubber reads the pages again.
+const MAX_EVICTION_INTERVAL_TICKS: u64 = 256;
+const FIRST_EVICTION_AGE_TICKS: u64 = 8;
 
 type EntryKey = (Priority, u64);
 
 struct Entry {
     mapping: Weak<FileMapping>,
     file: FileReference,
+    path: PathBuf,
+    added_tick: u64,
     /// It counts toward the limit, and is copied or about to be.
     is_admitted: bool,
 }
@@ -31,6 +41,7 @@ struct State {
     /// Oldest first within a priority, so that a file displaces only less important ones.
     entries: BTreeMap<EntryKey, Entry>,
     added_count: u64,
+    tick: u64,
     admitted_bytes: u64,
     /// The memory for copies and the page cache together.
     capacity_bytes: u64,
@@ -92,6 +103,24 @@ impl State {
         }
         None
     }
+
+    /// Returns the copied files whose pages are to leave the page cache at this tick. While all files are copied, both
+    /// fit, and the pages shorten a restart.
+    fn list_duplicated_paths(&self) -> Vec<PathBuf> {
+        if self.entries.values().all(|entry| entry.is_admitted) {
+            return Vec::new();
+        }
+        let is_due = |entry: &&Entry| {
+            let age_ticks = self.tick - entry.added_tick;
+            entry.is_admitted
+                && entry.file.size_bytes >= HUGE_PAGE_BYTES as u64
+                && age_ticks >= FIRST_EVICTION_AGE_TICKS
+                && (age_ticks.is_power_of_two()
+                    || age_ticks.is_multiple_of(MAX_EVICTION_INTERVAL_TICKS))
+        };
+        let entries = self.entries.values().filter(is_due);
+        entries.map(|entry| entry.path.clone()).collect()
+    }
 }
 
 impl FileCopies {
@@ -100,6 +129,7 @@ impl FileCopies {
         &self,
         mapping: &Arc<FileMapping>,
         file: &FileReference,
+        path: PathBuf,
     ) -> io::Result<()> {
         if mapping.is_tracked.swap(true, Relaxed) {
             return Ok(());
@@ -110,6 +140,8 @@ impl FileCopies {
         let entry = Entry {
             mapping: Arc::downgrade(mapping),
             file: file.clone(),
+            path,
+            added_tick: state.tick,
             is_admitted: false,
         };
         state.entries.insert(key, entry);
@@ -180,8 +212,26 @@ impl FileCopies {
             .for_each(|mapping| mapping.release_copy());
     }
 
+    /// It may wait for the disk.
+    pub(super) fn run_tick(&self) {
+        self.copy_remaining_files();
+        self.evict_duplicated_pages();
+    }
+
+    /// A copied file's pages would fill the free memory. Each new huge page would then wait for compaction, and the
+    /// kernel would evict the files without a copy as readily. See `journal/release-machines.md`.
+    fn evict_duplicated_pages(&self) {
+        let mut state = self.state.lock();
+        state.tick += 1;
+        let paths = state.list_duplicated_paths();
+        drop(state);
+        for file in paths.iter().filter_map(|path| File::open(path).ok()) {
+            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     /// Copies the files for which memory has become free.
-    pub(super) fn copy_remaining_files(&self) {
+    fn copy_remaining_files(&self) {
         let find_candidate = || self.state.lock().find_candidate();
         while let Some(key) = find_candidate() {
             // The scrubber reports a corrupt file to its replica.
@@ -215,6 +265,14 @@ mod tests {
         (mapping.unwrap(), reference, file.into_file())
     }
 
+    fn add_file(
+        copies: &FileCopies,
+        mapping: &Arc<FileMapping>,
+        file: &FileReference,
+    ) -> io::Result<()> {
+        copies.add_file(mapping, file, PathBuf::from(&file.name))
+    }
+
     /// Sets a limit of `file_count` files and a half, while `copied_count` are copied.
     fn set_limit(copies: &FileCopies, file_count: u64, copied_count: u64) {
         copies.set_free_bytes((file_count * 8 + 4 - copied_count) * FILE_BYTES);
@@ -227,8 +285,8 @@ mod tests {
         let files = ["1.vectors-0", "1.text", "1.text-index-0"].map(map_file);
         let list_copied = || files.each_ref().map(|file| file.0.copy_state.is_copied());
         for (mapping, reference, _) in &files {
-            copies.add_file(mapping, reference).unwrap();
-            copies.add_file(mapping, reference).unwrap();
+            add_file(&copies, mapping, reference).unwrap();
+            add_file(&copies, mapping, reference).unwrap();
         }
         assert_eq!(list_copied(), [false, true, true]);
         set_limit(&copies, 1, 2);
@@ -245,7 +303,29 @@ mod tests {
 
         let (mapping, reference, file) = map_file("2.pack");
         file.write_all_at(&[0], 0).unwrap();
-        assert!(copies.add_file(&mapping, &reference).is_err());
+        assert!(add_file(&copies, &mapping, &reference).is_err());
+    }
+
+    #[test]
+    fn pages_of_copied_files_are_evicted_only_while_another_file_has_no_copy() {
+        let copies = FileCopies::default();
+        set_limit(&copies, 1, 0);
+        let list_evictions = |tick_count: u64| {
+            let mut state = copies.state.lock();
+            let mut evictions = Vec::new();
+            for _ in 0..tick_count {
+                state.tick += 1;
+                let paths = state.list_duplicated_paths();
+                evictions.extend(paths.into_iter().map(|path| (state.tick, path)));
+            }
+            evictions
+        };
+        let [index, vectors] = ["1.text-index-0", "1.vectors-0"].map(map_file);
+        add_file(&copies, &index.0, &index.1).unwrap();
+        assert_eq!(list_evictions(20), []);
+        add_file(&copies, &vectors.0, &vectors.1).unwrap();
+        let expected = [32, 64, 128, 256, 512, 768].map(|tick| (tick, "1.text-index-0".into()));
+        assert_eq!(list_evictions(1000), expected);
     }
 
     #[test]

@@ -53,11 +53,7 @@ pub(super) fn start_page_cache(
     };
     run_tick(&page_cache);
     start_ticks("paging", Arc::downgrade(&page_cache), run_tick)?;
-    start_ticks(
-        "file-copy",
-        Arc::downgrade(copies),
-        FileCopies::copy_remaining_files,
-    )?;
+    start_ticks("file-copy", Arc::downgrade(copies), FileCopies::run_tick)?;
     Ok(page_cache)
 }
 
