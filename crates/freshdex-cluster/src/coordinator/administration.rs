@@ -197,7 +197,8 @@ impl Coordinator {
             }
             Administration::GetStatus => {
                 let mut status = self.get_status(context.now);
-                if let Some(reason) = self.renewal.describe_store_outage(context) {
+                let outage = self.renewal.describe_store_outage(context);
+                if let Some(reason) = outage.or_else(|| self.describe_stalled_put(context.now)) {
                     status.health = status.health.min(Health::Yellow);
                     status.reason = Some(reason);
                 }

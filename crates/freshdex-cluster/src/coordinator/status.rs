@@ -1,6 +1,7 @@
 //! The state of each node and shard as the coordinator sees it, with the reason for an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use freshdex_core::ShardId;
 use freshdex_core::recovery::ReplicaRecovery;
@@ -12,7 +13,27 @@ use super::health::Symptom;
 use super::placement::{ShardCondition, get_desired_replica_count};
 use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
 
+/// A write fails after this long.
+const STALLED_PUT_AGE: Duration = Duration::from_secs(10);
+
 impl Coordinator {
+    /// Returns the reason for health while a healthy node has a PUT that does not complete, as when one of several
+    /// store endpoints is lost. No node gets a diagnosis then, because the others do no better.
+    pub(super) fn describe_stalled_put(&self, now: Time) -> Option<String> {
+        let mut members = self.state.members.values();
+        members.find_map(|member| {
+            let age = self.membership.find_observation(now, member.id)?.puts.pending?;
+            let is_healthy = !self.health.get_summary().is_unhealthy(member.id);
+            (is_healthy && age >= STALLED_PUT_AGE).then(|| {
+                format!(
+                    "the object store has not completed a PUT of node {} for {} s; writes can wait, and that node's log names the object",
+                    member.name,
+                    age.as_secs()
+                )
+            })
+        })
+    }
+
     pub(super) fn get_status(&self, now: Time) -> ClusterStatus {
         let mut shards = Vec::new();
         for index in self.state.list_visible_indexes() {

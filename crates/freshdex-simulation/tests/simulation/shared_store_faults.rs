@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
+use freshdex_core::service::Health;
 use freshdex_simulation::cluster::{Cluster, create_node_config};
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
@@ -150,4 +151,37 @@ fn split_completes_while_only_puts_below_indexes_are_slow() {
         gaps.iter().all(|gap| *gap < 40 * SECOND),
         "owners replace each other, and writes stop for {gaps:?}"
     );
+}
+
+#[test]
+fn health_names_the_store_while_no_put_of_one_shard_completes() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 3,
+        standby_count: 1,
+    };
+    let config = create_node_config();
+    run_directed_with_config(SEED_COUNT, topology, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        cluster.store.add_rule(FAULT_DURATION, |request| {
+            (request.method == Method::Put && request.shard_id == Some(0))
+                .then_some(StoreFault::Discard)
+        });
+        let clients = fixture.workload.start_clients(2, 100);
+        sleep(FAULT_DURATION / 2).await;
+        let gateway = cluster.choose_gateway().await;
+        let request = gateway.call_node(|node| async move { node.get_cluster_status().await });
+        let status = request.await.context("the gateway has stopped")??;
+        let reason = status.reason.unwrap_or_default();
+        ensure!(
+            status.health != Health::Green && reason.contains("has not completed a PUT"),
+            "health is {:?}, with the reason {reason:?}",
+            status.health
+        );
+        sleep(FAULT_DURATION / 2).await;
+        drop(clients);
+        sleep(15 * SECOND).await;
+        cluster.wait_until_green().await?;
+        Ok(())
+    });
 }
