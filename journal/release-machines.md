@@ -9,3 +9,41 @@ One machine with 32 cores holds neither 60M rows with standbys nor a network bet
 3. Does the history checker find anything meanwhile?
 
 The smallest cluster for them is the peak's own: 8 nodes of 8 cores, 10 stores of 2 cores for 100 GB on disks of 24 GiB, and 4 load generators of 4 cores.
+
+## First run
+
+`df03b4b8`, built without LTO. A UDP echo between the nodes had a p50 of 3.7 ms and a p99 of 28 ms, so the limits were 213 ms for writes and 77 ms for searches.
+The rows loaded in 391 s without an unhealthy node, where 0.2.0 had nine verdicts.
+
+| Period | Write p99 per window, ms | Keyword p99 per window, ms | Refused |
+|---|---|---|---|
+| The first 10 minutes, while the files grew from 15 to 21 GB a node | 161-389 | 66-295 | none |
+| The next 9.5 minutes | 224-1,376 | 98-578 | 2,887 searches, in four bursts |
+
+The nodes used 26.7 cores, of which the exact scans that measure recall took 2.5. No answer was wrong, and recall was 0.98.
+After 1,180 s one store's machine was lost, which ended the run. Three causes were found:
+
+| Finding | Evidence | Change |
+|---|---|---|
+| **The page cache kept the files that were also copied into memory.** A node had 7 GB of heap, 12 GB of copies and 9 GB of mapped vectors, and 0.3 GB free | Below | The pages of a copied file are evicted while any other file has no copy |
+| **The workers of an exact scan took every query slot.** They run in `SCHED_IDLE`, so during a burst or a disk read they could not pass a slot on. Keyword and vector searches that needed one were shed, on nodes that were 40% busy | Only those two classes were refused. The cause is from reading the scheduler, and a unit test shows the blocked slots | Workers leave a quarter of the slots free |
+| **Health stayed green** while the lost store failed every write. The lease was on another store, and no node was worse than the others | | A PUT that is 10 s old makes health yellow |
+
+## Second run: eviction, and faults
+
+`787c2bce` on the same machines. On four nodes, a script evicted the pages of the copied files every second. The figures are per node, over four minutes with 21 GB of files:
+
+| Nodes | Direct compactions | Stalled on memory | Pages read again | Free memory |
+|---|---|---|---|---|
+| Four without eviction | 392-498 | 1.6-5.4 s | 1.2-1.8M | 0.3-0.6 GB |
+| Four with it | 0 | 0 | under 2,000 | 2.6-4.6 GB |
+
+The wrong guess was that the kernel evicts unmapped pages first, and so needs no advice. A write waits for all owners, so this run cannot show the gain in latency.
+
+| Fault at the peak, to an owner | Green after | Writes waited | Failed, of 250,000 writes and 15,000 searches a second |
+|---|---|---|---|
+| Power loss, and a restart after 8 s with an empty page cache | 47 s | 2.4 s | 11,800 writes; 45,600 searches, 5% of those in that minute |
+| The machine is destroyed, and an empty one starts 50 s later | 147 s after that start | 2.4 s | 18,300 writes; 7,200 searches |
+
+The generators sent requests through the faulty node too. Most searches failed while one replica had all reads of its shard, which probably saturates a machine of this speed.
+The cache's disk was synced before the restart, so that fault lost no unsynced file. The history checker found no violation in 108,293 operations, and the benchmark no wrong answer.
