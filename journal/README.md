@@ -111,6 +111,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [aggregation-types](aggregation-types.md) | More aggregation types, exact on any shards |
 | [geo-points](geo-points.md) | Points and addresses as attributes |
 | [nested](nested.md) | Nested variants in one row, and cheap patches of one child |
+| [query-gaps](query-gaps.md) | Indexes for nested children and completions, their memory limit, and the searches that miss their target |
 | [search-scripts](search-scripts.md) | Scripts in searches, evaluated by columns |
 | [several-indexes](several-indexes.md) | Alias filters, merged searches, and keys with index patterns |
 | [rebuild](rebuild.md) | Changing a field's type or analyzer in place |

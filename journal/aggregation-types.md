@@ -23,7 +23,7 @@ exact across shards, leave the tuned facet loops alone, and keep the messages of
 
 `scripts/compare-queries.sh --rows 2000000`, one shard, merged, three rounds of 20 requests, two cores per system. The machine had a load of
 100-190 on 32 cores, and repeated runs differed by up to 1.5 times. A get costs about 0.5-1 ms there. All answers agree, except the
-estimates of `percentiles`. The figures are in [query-performance.md](../docs/query-performance.md#aggregations).
+estimates of `percentiles`. The figures are in [query-performance.md](../docs/query-performance.md).
 
 CPU milliseconds per request, before and after each change. The rows are single runs, so a gain below 1.3 times is uncertain.
 

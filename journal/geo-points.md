@@ -13,7 +13,7 @@ Lucene's two 32-bit integers, so both systems round a point alike. An address is
 
 ## CPU per search
 
-`tests/compatibility/compare_geo.py --rows 2000000 --cores 2 --rounds 3`: one merged shard, points around 200 cities of Zipf sizes, and the top 10.
+The searches of `tests/compatibility/place_searches.py` on 2M rows and two cores: one merged shard, points around 200 cities of Zipf sizes, and the top 10.
 The values are medians in µs, of two runs on a machine with three times more runnable threads than cores. That explains the spread.
 
 | Search | Freshdex | OpenSearch 3.5 | Ratio |

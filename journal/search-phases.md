@@ -26,7 +26,7 @@ if two positions share some but not all of their alternatives, so the test gener
 
 Each input is a keyword: analyzed form, weight, text and contexts. That reuses patches, liveness, flushes, splits and row moves, and
 needed no new file format. A weighted automaton per segment would find the best entries without reading all with the prefix, but
-needs a mutable twin for fresh rows. It was not built; the cost of a completion grows with the entries that have its prefix.
+needs a mutable twin for fresh rows. It was not built; [zone indexes](query-gaps.md) now find them.
 
 ## Found by comparison with OpenSearch 3.5
 

@@ -75,6 +75,5 @@ Growth, on rows with five attributes, where an empty request costs 0.34 ms:
 ## Not solved
 - Every search opens every zone, so a narrow keyword range grows with the table. That needs one order over the whole dictionary.
 - After a replica opens, all searches are slow until they have built the indexes, and a loaded node can refuse some meanwhile.
-- Indexes are neither evicted nor charged to a memory limit.
 - Facets have no delta, and the rows of a bucket with children are grouped from the column.
 - On 8 shards, `terms` over 100,000 equally frequent values with a child still takes 32 ms at 1M rows, because no term can be omitted.
