@@ -76,7 +76,7 @@ struct Exclusion {
     /// The shard's epoch at the last failure.
     epoch: Epoch,
     failure_time: Time,
-    /// The failure, or the last backlog of the node's standby since. As the owner, the node would stop writes with that.
+    /// The failure, or the last backlog that only the node's standby has had since. As the owner, the node would stop writes with that.
     start_time: Time,
     period: Duration,
     probe_task: Option<StoreTask<()>>,
@@ -312,7 +312,12 @@ impl Coordinator {
             for (&node_id, exclusion) in
                 self.exclusions.by_shard.get_mut(&key).into_iter().flatten()
             {
-                if placement.standbys.contains(&node_id) && shard.has_backlog(node_id) {
+                if placement.standbys.contains(&node_id)
+                    && shard.has_backlog(node_id)
+                    && !placement
+                        .owner
+                        .is_some_and(|owner| shard.has_backlog(owner))
+                {
                     exclusion.start_time = now;
                 }
             }

@@ -30,6 +30,9 @@ const MAX_PEER_COUNT: usize = 3;
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SLOW_RESULT_COUNT: u32 = 2;
 
+/// Each flush interrupts an owner's backlog. While most owners have one, the load is the cause, and a move would add to it.
+const BACKLOG_RETENTION: Duration = Duration::from_secs(10);
+
 /// A fault of the whole store can delay the owners' flushes very differently for this long.
 const STORE_FAULT_RETENTION: Duration = Duration::from_secs(20);
 
@@ -55,6 +58,7 @@ pub(super) struct FlushMeter {
     samples: VecDeque<FlushSample>,
     /// The start time and the size.
     running_flush: Option<(Time, u64)>,
+    last_backlog_time: Option<Time>,
 }
 
 impl FlushMeter {
@@ -68,6 +72,10 @@ impl FlushMeter {
         if self.samples.len() > RETAINED_FLUSH_COUNT {
             self.samples.pop_front();
         }
+    }
+
+    fn has_recent_backlog(&self, now: Time) -> bool {
+        (self.last_backlog_time).is_some_and(|time| now < time + BACKLOG_RETENTION)
     }
 
     fn find_running_sample(&self, now: Time) -> Option<FlushSample> {
@@ -96,7 +104,8 @@ impl FlushMeter {
     }
 }
 
-/// To the owner of a shard: replies with the mean of its latest flushes, unless it has finished none. From cluster version 4.
+/// To the owner of a shard: replies with the mean of its latest flushes, unless it has finished none or has a backlog
+/// too. From cluster version 4.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FlushSampleRequest(ShardKey);
 
@@ -109,8 +118,9 @@ impl Request for FlushSampleRequest {
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<Self::Reply> {
         let storage = host.find_storage(self.0)?;
         let meter = &storage.signals.lock().flush_meter;
-        let sample = meter.find_mean_sample(host.runtime.get_time());
-        Ok(sample.filter(|_| !meter.samples.is_empty()))
+        let now = host.runtime.get_time();
+        let sample = meter.find_mean_sample(now);
+        Ok(sample.filter(|_| !meter.samples.is_empty() && !meter.has_recent_backlog(now)))
     }
 }
 
@@ -156,6 +166,9 @@ impl FlushComparison {
             self.slow_result_count.store(0, Relaxed);
         } else if context.now >= self.next_comparison_time {
             self.next_comparison_time = context.now + COMPARISON_INTERVAL;
+            if let Ok(storage) = host.find_storage(key) {
+                storage.signals.lock().flush_meter.last_backlog_time = Some(context.now);
+            }
             let is_comparable = context.state.get_cluster_version() >= ClusterVersion::V4
                 && !host.has_recent_store_fault(context.now, STORE_FAULT_RETENTION);
             let peers = match is_comparable {
