@@ -39,7 +39,7 @@ At 100 bulks of 20 rows a second, 64 nodes with 32 shards took 447 messages per 
 
 The collector sends its own vote with the outcome. The other logs then prove a loss of its last segment, and its log proves that for all of them.
 
-Above 8 nodes, a publication goes at once only to the gateways with a newly visible commit and to idle owners, and a path is pinged once in 32 messages, or when a batch is overdue.
+Above 8 nodes, a publication goes at once only to the gateways with a newly visible commit and to idle owners, and a path is pinged once in 128 messages, or when a batch is overdue.
 Above 64 nodes, connections open on first use. At any size, only connections with recent messages have their TCP counters read. These changes were not measured alone.
 
 In the simulation, 100 writes a second with 11.5 participants on those 64 nodes take these messages each. Version 3 has none of the changes that need version 4.
@@ -48,10 +48,79 @@ In the simulation, 100 writes a second with 11.5 participants on those 64 nodes 
 |---|---|---|---|---|---|---|---|---|---|
 | Version 3 | 11 | 100 | 87 | 49 | 29 | 68 | 13 | 1 | 358 |
 | Version 4 | 12 | 22 | 19 | 41 | 27 | 37 | 13 | 3 | 172 |
+| One heartbeat, and pings on suspicion | 11 | 21 | 18 | 27 | 21 | 0 | 0 | 3 | 100 |
+| With the [epoch query](lost-seals.md) after each PUT | 11 | 22 | 18 | 27 | 21 | 0 | 0 | 26 | 125 |
 
-The target of 100 is missed. The idle cluster alone sends 67 per write at this rate, and slower pings would delay the diagnosis of a slow node.
+**Wrong guess:** that fewer pings must delay the diagnosis of a slow node. A median over 1 s needs half a second of slow pings anyway, and four pings that start on a late heartbeat take about as long.
+
+| Change above 8 nodes | Messages saved per write | Why nothing is lost |
+|---|---|---|
+| Members ping only around one whose grant takes over 40 ms, and while they transfer files or lose packets | 37 | The model gets the same observations. Among 12 simulated nodes, a delayed, lossy or starved node delays others for 1.7-3.1 s |
+| The lease's heartbeat travels with the publication, and the grant with the report | 14 | The rules and timeouts are the same. A member now wakes about twice in 100 ms |
+| A standby without a read in 5 s reports its progress with heartbeats only | 14 | No write waits for it. Its first read can meet a lag that the routes learn 100 ms later |
+| A standby acknowledges under 32 KiB only every 500 ms | 6 | The owner's window is far larger |
+
+Those savings are the differences per kind of message, from one run with all four changes. Deferring the stream's watermarks would save 9 more. It was rejected on paper, because a rare search would then wait for its standby.
+
+### The floor
+
+On real processes and a quiet machine, one run each:
+
+| 100 bulks of 20 rows a second | Messages per bulk | CPU per row, µs | PUT/s | Idle cores |
+|---|---|---|---|---|
+| 4 nodes, 2 shards | 14 | 160 | 202 | 0.06 |
+| 64 nodes, 32 shards, before | 156 | 1,550 | 1,518 | 1.14 |
+| The same after the four changes, without the epoch query | 90 | 1,265 | 1,526 | 0.55 |
+
+**The targets of 100 messages and of 3 times the CPU time are below this design's floor.** Twenty rows touch 15 of 32 shards, and 2 of 2. Each participant takes a prepare, a PUT, an epoch query and its answer, a vote, the outcome,
+a stream message and a report: 7 messages, or 105 a bulk, of which those of neighboring batches merge a few. The heartbeats add 13. Without its idle share, a participant costs 1.3 ms of CPU time on both clusters, so the CPU time per row
+follows the 7.5 times as many participants. Fewer PUTs need a longer `--wal-interval`, which every write waits for. An epoch query by the collector for its whole batch would save 28 messages, and needs a new rule for status requests.
 
 A write to one shard still wakes every other owner of its index, because the read timestamp is one number.
+
+### The collector's model
+
+An explicit-state model has one batch, three participants and a gateway, lost and reordered messages, one takeover, and participants that disagree about whether there is a collector. In 28.7M states, all outcomes agree with the logs,
+and status requests decide every durable batch. It finds 8 of 8 seeded defects. Two takeovers exceeded its 4 GiB. It lacks the epoch query and the order of batches, and does not run the product's code.
+
+### Elections
+
+256 nodes that started on one machine kept 30 cores busy and never formed a cluster. A node without a heartbeat pinged all others ten times a second, which takes 32,000 TLS handshakes and a store lookup per pair, and so delayed the coordinator further.
+Above 16 nodes, only the voters take part at once. The others draw rounds of 2 s, with three nodes in the first and one more in each further one, so a minority without a voter still claims after the grace.
+With 32 processes, a killed coordinator pauses writes for 111-170 ms.
+
+That was not enough for 256 simultaneous starts on one machine: the store's requests time out, and the cause was not isolated. The measurement now starts 16 nodes at a time.
+
+## Slow owners
+
+The checks of single uploads and of the disk miss an owner whose flushes are slow as a whole. Four processes took 60,000 writes/s in 4 shards with memtables of 16 MiB, on a busy machine, one run each:
+
+| Fault on one owner | Before | With the comparison of flushes |
+|---|---|---|
+| Its flush threads share a core with 25 busy loops | Never replaced; 1.45M writes refused in 50 s | Replaced after 5.7 s; none refused |
+| The process shares a core with 2 loops | Not run | Replaced after 19 s; none refused |
+| The same with 8 loops | Not run | Unhealthy after 3 s, for its pings; none refused |
+| Its uploads get 55% (before) or 70% of the needed rate | Replaced after 5.9 s; none refused | Replaced after 6.1 s; none refused |
+
+An owner with three unflushed memtables asks up to three other owners of the index for their last flushes. It is blocked if it takes twice as long, both per flush and per byte, twice in a row.
+
+- **Comparing backlogs** was rejected on paper: at the highest write rate, only the slowest of equal owners has one.
+- **The first version refused 846,000 writes.** After 30 s, balancing returned the shard to the slow node, whose standby had 12 memtables by then. An exclusion now starts again with each such backlog.
+- **It also moved a shard among equal owners**, at 1.7 times the load that the machine could serve. A peer with a backlog of its own is now no evidence.
+- An index with one owner has nothing to compare with. The checksums and the installation of an urgent flush still run at idle priority.
+
+## Large machines
+
+One node with 20 cores and 6M rows in 6 shards, on a quiet machine, one run each:
+
+| Offered writes/s + searches/s | Served writes/s | Busy cores | Filter / keyword / `knn`, µs |
+|---|---|---|---|
+| 500,000 + 30,000 | 481,000 | 17.5 | 313 / 865 / 1,888 |
+| 750,000 + 45,000 | 533,000 | 17.9 | 355 / 1,200 / 2,124 |
+| 900,000 + 1,000 | 740,000 | 13.9 | |
+
+**The target of 750,000 is missed.** At 17.5 µs a write, those take 13 cores. The first run leaves 9 cores for 30,000 searches, so 45,000 take 13.6, and the sum is 27. One shard of 15M rows answers a search for 122 / 325 / 887 µs,
+with which the sum would be about 19. So the target needs one pass over all shards of a node, with shared centroids and a shared threshold. That was not built. The third run is probably limited by the six apply jobs, one per shard.
 
 ## Placement
 
@@ -97,7 +166,7 @@ so the two runs do not isolate that change.
 against 9.2 µs on 8 machines before these changes. The changes' CPU time on 8 nodes was not measured: other work made the local runs useless.
 
 One owner's memtables reached 1.2 GiB while its flushes used 0.2 cores and it sent 100-120 MB/s, so its uploads probably limited it. Its searches then took 2.5 times the CPU time.
-Moving such a shard to its standby is open.
+[Such an owner is now replaced](#slow-owners).
 
 ## Zones
 
