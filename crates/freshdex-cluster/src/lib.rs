@@ -39,5 +39,6 @@ pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_ca
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
 pub use replica::storage::memory::measure_total_memory;
+pub use replica::storage::pages::count_file_copy_bytes;
 pub use replica::storage::repository::RepositoryOpener;
 pub use rpc::{Message, MessageReceiver, Network, SegmentCounts, TcpNetwork};

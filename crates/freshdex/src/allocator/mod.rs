@@ -3,9 +3,9 @@
 //! A node frees and allocates whole memtables every second. With mimalloc's default purge delay of 1 s, the kernel
 //! unmaps that memory and zeroes it again. mimalloc also purges on whichever thread allocates after the delay, and a
 //! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
-//! A busy node takes the purged memory back within seconds, and meanwhile answers more slowly, so it purges rarely,
-//! unless its heap has grown.
-//! `journal/threads.md` has the measurements.
+//! A busy node takes the purged memory back within seconds, and meanwhile misses its latency limits, so it purges only
+//! if much of its heap has become unused, or if memory is short.
+//! `journal/threads.md` and `journal/peak-stages.md` have the measurements.
 
 mod thread_cache;
 
@@ -22,12 +22,11 @@ static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocato
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_INTERVAL: Duration = Duration::from_secs(60);
-/// A process that uses this many cores purges only once in [`INTERVALS_PER_BUSY_PURGE`] intervals.
+/// A process that uses fewer cores purges in every interval.
 const BUSY_CORE_COUNT: f64 = 0.5;
-const INTERVALS_PER_BUSY_PURGE: u32 = 15;
-const PURGE_DELAY_MILLIS: c_long = PURGE_INTERVAL
-    .saturating_mul(2 * INTERVALS_PER_BUSY_PURGE)
-    .as_millis() as c_long;
+/// A busy process that is short of memory purges at least once in this many intervals.
+const MAX_INTERVALS_WITH_SHORT_MEMORY: u32 = 15;
+const PURGE_DELAY_MILLIS: c_long = Duration::from_hours(24 * 365).as_millis() as c_long;
 
 /// Keeps freed memory for reuse until the next purge, unless `MIMALLOC_PURGE_DELAY` is shorter or disables
 /// purging. Call it before any thread starts.
@@ -52,43 +51,50 @@ struct PurgeState {
     interval_count: u32,
     /// In the last interval.
     busy_core_count: f64,
-    purged_heap_bytes: u64,
     heap_bytes: u64,
+    /// The increase of the heap's bytes that are not allocated, from their minimum.
+    freed_bytes: u64,
     is_memory_short: bool,
 }
 
 impl PurgeState {
     fn is_purge_due(&self) -> bool {
-        let max_growth_bytes = match self.is_memory_short {
-            true => self.purged_heap_bytes / 5,
-            false => (self.purged_heap_bytes / 3).max(1 << 30),
+        let exceeds_busy_limit = match self.is_memory_short {
+            true => {
+                self.freed_bytes > self.heap_bytes / 8
+                    || self.interval_count >= MAX_INTERVALS_WITH_SHORT_MEMORY
+            }
+            false => self.freed_bytes > (self.heap_bytes / 4).max(1 << 30),
         };
-        self.busy_core_count < BUSY_CORE_COUNT
-            || self.interval_count >= INTERVALS_PER_BUSY_PURGE
-            || self.heap_bytes > self.purged_heap_bytes + max_growth_bytes
+        self.busy_core_count < BUSY_CORE_COUNT || exceeds_busy_limit
     }
 }
 
-/// Returns the resident anonymous memory of this process.
+/// Returns the resident anonymous memory of this process, without the copies of files.
 fn read_heap_bytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mut words = status
         .split_whitespace()
         .skip_while(|&word| word != "RssAnon:");
     let heap_kib: Option<u64> = words.nth(1).and_then(|word| word.parse().ok());
-    heap_kib.unwrap_or(0) << 10
+    (heap_kib.unwrap_or(0) << 10).saturating_sub(freshdex_cluster::count_file_copy_bytes())
 }
 
 fn wait_for_purge(interval: Duration) {
-    let purged_heap_bytes = read_heap_bytes();
+    let count_unused_bytes =
+        |heap_bytes: u64| heap_bytes.saturating_sub(thread_cache::count_allocated_bytes());
+    let mut min_unused_bytes = count_unused_bytes(read_heap_bytes());
     for interval_count in 1.. {
         let start_cpu_time = get_process_cpu_time();
         thread::sleep(interval);
+        let heap_bytes = read_heap_bytes();
+        let unused_bytes = count_unused_bytes(heap_bytes);
+        min_unused_bytes = min_unused_bytes.min(unused_bytes);
         let state = PurgeState {
             interval_count,
             busy_core_count: (get_process_cpu_time() - start_cpu_time).div_duration_f64(interval),
-            purged_heap_bytes,
-            heap_bytes: read_heap_bytes(),
+            heap_bytes,
+            freed_bytes: unused_bytes - min_unused_bytes,
             is_memory_short: freshdex_cluster::is_any_region_paged(),
         };
         if state.is_purge_due() {
@@ -176,24 +182,51 @@ mod tests {
     }
 
     #[test]
-    fn busy_process_purges_only_after_many_intervals_or_growth() {
-        for (interval_count, busy_core_count, heap_mib, is_memory_short, expected) in [
-            (1, 0.1, 4000, false, true),
-            (1, 2.0, 5000, false, false),
-            (INTERVALS_PER_BUSY_PURGE, 2.0, 4000, false, true),
-            (1, 2.0, 5500, false, true),
-            (1, 2.0, 4500, true, false),
-            (1, 2.0, 5000, true, true),
+    fn busy_process_purges_only_much_freed_memory_unless_memory_is_short() {
+        for (interval_count, busy_core_count, heap_mib, freed_mib, is_memory_short, expected) in [
+            (1, 0.1, 4000, 0, false, true),
+            (1, 2.0, 2000, 1000, false, false),
+            (1, 2.0, 2000, 1100, false, true),
+            (1, 2.0, 8000, 1900, false, false),
+            (1, 2.0, 8000, 2100, false, true),
+            (MAX_INTERVALS_WITH_SHORT_MEMORY, 2.0, 4000, 0, false, false),
+            (MAX_INTERVALS_WITH_SHORT_MEMORY, 2.0, 4000, 0, true, true),
+            (1, 2.0, 4000, 400, true, false),
+            (1, 2.0, 4000, 600, true, true),
         ] {
             let state = PurgeState {
                 interval_count,
                 busy_core_count,
-                purged_heap_bytes: 4000 << 20,
                 heap_bytes: heap_mib << 20,
+                freed_bytes: freed_mib << 20,
                 is_memory_short,
             };
-            assert_eq!(state.is_purge_due(), expected, "{heap_mib} MiB");
+            assert_eq!(
+                state.is_purge_due(),
+                expected,
+                "{freed_mib} of {heap_mib} MiB"
+            );
         }
+    }
+
+    #[test]
+    #[ignore = "runs as a child process"]
+    fn print_allocated_mib() {
+        let block = black_box(vec![1u8; 128 << 20]);
+        let allocated_mib = thread_cache::count_allocated_bytes() >> 20;
+        thread::spawn(|| drop(block)).join().unwrap();
+        let remaining_mib = thread_cache::count_allocated_bytes() >> 20;
+        println!(
+            "allocated={} remaining={};",
+            allocated_mib / 16 * 16,
+            remaining_mib / 16 * 16
+        );
+    }
+
+    #[test]
+    fn allocated_bytes_follow_blocks_across_threads() {
+        let stdout = run_child_test("print_allocated_mib", None);
+        assert!(stdout.contains("allocated=128 remaining=0;"), "{stdout}");
     }
 
     #[test]

@@ -8,6 +8,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use freshdex_runtime::{record_allocation, record_allocation_failure};
 use mimalloc::MiMalloc;
@@ -22,7 +23,13 @@ const MAX_STACK_BYTES: usize = 16 << 10;
 const MAX_BLOCK_COUNT: usize = 31;
 const CLASS_COUNT: usize = SizeClass::new(MAX_BLOCK_BYTES, true).index + 1;
 
+/// A thread updates [`ALLOCATED_BYTES`] in steps of this size, so that threads rarely contend for it.
+const REPORT_STEP_BYTES: u64 = 256 << 10;
+
+static ALLOCATED_BYTES: AtomicI64 = AtomicI64::new(0);
+
 thread_local! {
+    static UNREPORTED_BYTES: Cell<i64> = const { Cell::new(0) };
     static STACKS: [BlockStack; CLASS_COUNT] = const { [const { BlockStack::new() }; CLASS_COUNT] };
 }
 
@@ -121,12 +128,27 @@ fn get_block_layout(layout: Layout) -> Layout {
     SizeClass::from_layout(layout).map_or(layout, SizeClass::get_layout)
 }
 
-/// Counts a result of mimalloc toward the thread's job. The stacks are too small to matter for that.
+/// Returns about the size of the blocks that mimalloc has handed out.
+pub(super) fn count_allocated_bytes() -> u64 {
+    ALLOCATED_BYTES.load(Relaxed).max(0) as u64
+}
+
+/// Counts bytes of mimalloc toward the process and the thread's job. The stacks are too small to matter for that.
+#[inline(always)]
+fn add_allocated_bytes(size_bytes: i64) {
+    record_allocation(size_bytes);
+    let mut unreported_bytes = UNREPORTED_BYTES.get().wrapping_add(size_bytes);
+    if unreported_bytes.unsigned_abs() >= REPORT_STEP_BYTES {
+        ALLOCATED_BYTES.fetch_add(std::mem::take(&mut unreported_bytes), Relaxed);
+    }
+    UNREPORTED_BYTES.set(unreported_bytes);
+}
+
 #[inline(always)]
 fn count_block(block: *mut u8, added_bytes: i64) -> *mut u8 {
     match block.is_null() {
         true => record_allocation_failure(),
-        false => record_allocation(added_bytes),
+        false => add_allocated_bytes(added_bytes),
     }
     block
 }
@@ -163,7 +185,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if !SizeClass::from_layout(layout).is_some_and(|class| class.push_block(block)) {
             let layout = get_block_layout(layout);
-            record_allocation(-(layout.size() as i64));
+            add_allocated_bytes(-(layout.size() as i64));
             // SAFETY: mimalloc allocated the block with this layout.
             unsafe { MiMalloc.dealloc(block, layout) };
         }

@@ -18,7 +18,7 @@ pub(crate) mod manifest;
 mod mapping;
 pub(crate) mod memory;
 pub(super) mod opening;
-mod pages;
+pub(crate) mod pages;
 pub(super) mod position_marker;
 mod prefetch;
 pub(super) mod preload;

@@ -8,11 +8,20 @@ use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, ptr};
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 const ANONYMOUS_FLAGS: c_int = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+
+/// The sum of [`Pages::anonymous_bytes`].
+static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns the anonymous memory of the process that holds copies of files, retired ones included.
+pub fn count_file_copy_bytes() -> u64 {
+    ANONYMOUS_BYTES.load(Relaxed) as u64
+}
 
 /// When the pages of a mapped file are read.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +36,8 @@ pub(super) struct Pages {
     address: *mut c_void,
     /// An empty range has one page.
     length: usize,
+    /// 0 while the range maps a file.
+    anonymous_bytes: AtomicUsize,
 }
 
 // SAFETY: it owns the range, and a mapping belongs to no thread.
@@ -49,6 +60,19 @@ fn check_status(status: c_int) -> io::Result<()> {
 }
 
 impl Pages {
+    fn new(address: *mut c_void, length: usize) -> Self {
+        Self {
+            address,
+            length,
+            anonymous_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    fn set_anonymous_bytes(&self, size_bytes: usize) {
+        let previous_bytes = self.anonymous_bytes.swap(size_bytes, Relaxed);
+        ANONYMOUS_BYTES.fetch_add(size_bytes.wrapping_sub(previous_bytes), Relaxed);
+    }
+
     /// Returns `length` zeros, which are aligned if they fill a huge page.
     fn map_zeros(length: usize, protection: c_int) -> io::Result<Self> {
         // SAFETY: the call takes no pointer.
@@ -79,7 +103,7 @@ impl Pages {
             if head_bytes < padding_bytes {
                 libc::munmap(address.byte_add(used_bytes), padding_bytes - head_bytes);
             }
-            Ok(Self { address, length })
+            Ok(Self::new(address, length))
         }
     }
 
@@ -89,6 +113,7 @@ impl Pages {
         fill: impl FnOnce(&mut [u8]),
     ) -> io::Result<Self> {
         let pages = Self::map_zeros(length, libc::PROT_READ | libc::PROT_WRITE)?;
+        pages.set_anonymous_bytes(length);
         // SAFETY: the slice is the only reference into the range. The advice changes no content.
         unsafe {
             if length >= HUGE_PAGE_BYTES {
@@ -128,7 +153,7 @@ impl Pages {
                 0,
             )
         };
-        check_address(address).map(|address| Self { address, length })
+        check_address(address).map(|address| Self::new(address, length))
     }
 
     /// Maps the same file a second time, which needs neither its name nor a descriptor.
@@ -136,7 +161,7 @@ impl Pages {
         let length = self.length;
         // SAFETY: with an old size of 0, the call leaves `self` as it is, and chooses an unused range.
         let address = unsafe { libc::mremap(self.address, 0, length, libc::MREMAP_MAYMOVE) };
-        check_address(address).map(|address| Self { address, length })
+        check_address(address).map(|address| Self::new(address, length))
     }
 
     /// Atomically replaces the pages of `target` by these.
@@ -157,6 +182,8 @@ impl Pages {
         };
         // The kernel may have unmapped `target` before it failed.
         check_address(address).expect("mremap failed");
+        target.set_anonymous_bytes(self.anonymous_bytes.load(Relaxed).min(target.length));
+        self.set_anonymous_bytes(0);
         std::mem::forget(self);
     }
 
@@ -176,6 +203,7 @@ impl Pages {
         let length = self[offset..].len().min(HUGE_PAGE_BYTES);
         // SAFETY: the range is within the mapping, to which `&mut self` excludes other references.
         unsafe { libc::madvise(self.address.byte_add(offset), length, libc::MADV_DONTNEED) };
+        self.set_anonymous_bytes(self.anonymous_bytes.load(Relaxed).saturating_sub(length));
     }
 }
 
@@ -190,6 +218,7 @@ impl Deref for Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
+        self.set_anonymous_bytes(0);
         // SAFETY: it owns the range, and no reference into that exists.
         unsafe { libc::munmap(self.address, self.length.max(1)) };
     }
@@ -230,5 +259,27 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn anonymous_bytes_follow_replacements_and_freed_pages() {
+        const LENGTH: usize = HUGE_PAGE_BYTES + 5;
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(LENGTH as u64).unwrap();
+        // SAFETY: the file has no name, and is not written again.
+        let mut pages = unsafe { Pages::map_file(&file, LENGTH, Population::OnDemand) }.unwrap();
+        let file_pages = pages.duplicate_file_mapping().unwrap();
+        let create_copy = || Pages::create_anonymous(2 * HUGE_PAGE_BYTES, |_| {}).unwrap();
+        for (source, expected_bytes) in [
+            (create_copy(), LENGTH),
+            (file_pages, 0),
+            (create_copy(), LENGTH),
+        ] {
+            // SAFETY: all of these pages hold zeros.
+            unsafe { source.replace_pages(&pages) };
+            assert_eq!(pages.anonymous_bytes.load(Relaxed), expected_bytes);
+        }
+        pages.free_huge_page(HUGE_PAGE_BYTES);
+        assert_eq!(pages.anonymous_bytes.load(Relaxed), HUGE_PAGE_BYTES);
     }
 }
