@@ -413,7 +413,73 @@ mod x86 {
         }
     }
 
+    /// The sum of the entries of this many words fits into 16 bits.
+    const MAX_SUMMED_WORD_COUNT: usize = 32;
+
+    /// Returns bytes 0 and 1, and bytes 2 and 3, of the words of all lanes. Each half of a register has one of the bytes.
+    #[inline(always)]
+    fn transpose_words(words: &WordLanes) -> [__m256i; 2] {
+        let byte_order = cast([[0_u8, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15]; 2]);
+        let group_order = cast([0, 4, 2, 6, 1, 5, 3, 7]);
+        let [low, high]: [__m256i; 2] = cast(*words);
+        call_intrinsics!({
+            let low =
+                _mm256_permutevar8x32_epi32(_mm256_shuffle_epi8(low, byte_order), group_order);
+            let high =
+                _mm256_permutevar8x32_epi32(_mm256_shuffle_epi8(high, byte_order), group_order);
+            [
+                _mm256_unpacklo_epi64(low, high),
+                _mm256_unpackhi_epi64(low, high),
+            ]
+        })
+    }
+
+    /// [`Register::sum_nibble_entries`] for up to [`MAX_SUMMED_WORD_COUNT`] words. One `vpshufb` looks up 32 entries.
+    #[inline(always)]
+    fn sum_byte_entries(tables: &[NibbleTables], words: &[WordLanes]) -> Avx2 {
+        let nibble_mask = cast([0x0f_u8; 32]);
+        // Each 16 bits have the entries of an even lane and, in the high byte, of the next lane.
+        let [mut pair_sums, mut odd_sums] = [cast([0_u16; 16]); 2];
+        call_intrinsics!({
+            for (tables, words) in tables.iter().zip(words) {
+                let tables: [[__m256i; 2]; 2] = cast(tables.bytes);
+                let bytes = transpose_words(words);
+                for index in 0..2 {
+                    let halves = [bytes[index], _mm256_srli_epi16::<4>(bytes[index])];
+                    for half in 0..2 {
+                        let nibbles = _mm256_and_si256(halves[half], nibble_mask);
+                        let entries = _mm256_shuffle_epi8(tables[half][index], nibbles);
+                        pair_sums = _mm256_add_epi16(pair_sums, entries);
+                        odd_sums = _mm256_add_epi16(odd_sums, _mm256_srli_epi16::<8>(entries));
+                    }
+                }
+            }
+            let even_sums = _mm256_sub_epi16(pair_sums, _mm256_slli_epi16::<8>(odd_sums));
+            let [[even_low, even_high], [odd_low, odd_high]]: [[__m128i; 2]; 2] =
+                cast([even_sums, odd_sums]);
+            let (even, odd) = (
+                _mm_add_epi16(even_low, even_high),
+                _mm_add_epi16(odd_low, odd_high),
+            );
+            Avx2([
+                _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(_mm_unpacklo_epi16(even, odd))),
+                _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(_mm_unpackhi_epi16(even, odd))),
+            ])
+        })
+    }
+
     impl Register for Avx2 {
+        #[inline(always)]
+        fn sum_nibble_entries(tables: &[NibbleTables], words: &[WordLanes]) -> Self {
+            let mut sums = Self::splat(0.0);
+            for (tables, words) in
+                (tables.chunks(MAX_SUMMED_WORD_COUNT)).zip(words.chunks(MAX_SUMMED_WORD_COUNT))
+            {
+                sums = sums + sum_byte_entries(tables, words);
+            }
+            sums
+        }
+
         #[inline(always)]
         fn load(lanes: Lanes) -> Self {
             Self(cast(lanes))

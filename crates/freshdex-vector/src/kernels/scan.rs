@@ -204,4 +204,33 @@ mod tests {
             assert!((keys.0[lane] + tolerance - expected).abs() <= 1.5 * tolerance);
         }
     }
+
+    #[test]
+    fn sums_of_random_and_largest_entries_are_equal_on_all_instruction_sets() {
+        for word_count in [1, 4, 32, 33, 128] {
+            let random_block = generate_values(3, (word_count + 1) * LANE_COUNT);
+            let random_query = generate_values(4, 32 * word_count);
+            for (query, mut block) in [
+                (random_query, random_block.clone()),
+                (
+                    vec![1.0; 32 * word_count],
+                    vec![f32::from_bits(u32::MAX); random_block.len()],
+                ),
+            ] {
+                block[word_count * LANE_COUNT..].fill(f32::from_bits(pack_factors(1.0, 0.0)));
+                let scan = RangeScan {
+                    blocks: bytemuck::cast_slice(&block),
+                    base: 0.0,
+                    margin: 0.0,
+                    padding: [0, 0],
+                };
+                let keys = run_on_all_instruction_sets(|| {
+                    let mut output = BlockKeys::default();
+                    LookupTables::new(&query).scan_ranges(&[scan], f32::MAX, &mut output);
+                    output.keys
+                });
+                assert_eq!(keys.len(), 1);
+            }
+        }
+    }
 }
