@@ -49,5 +49,6 @@ loop saved more than that in the sum of the token counts.
 - The guess that a store to a data-dependent address serialized the misses was wrong: the VM has speculative store bypass.
 
 ## Remaining
+The limit of 4,096 postings has since been lowered, and follows the segment's size ([peak-stages](peak-stages.md#each-change-alone)).
 Marks take 16 bytes per 64 entries, half of it a version. One version per cache line would nearly halve the lines that short lists read.
 Memtable lists are still counted by each search, at a cost that the memtable's size bounds.
