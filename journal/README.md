@@ -33,6 +33,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [file-transfer](file-transfer.md) | Table files as chunks instead of multipart uploads |
 | [failover-and-overload](failover-and-overload.md) | Failure detection, takeover and admission |
 | [full-peak](full-peak.md) | What broke at 60M rows on separate machines, at 32 nodes and at 100 |
+| [earlier-measurements](earlier-measurements.md) | The runs before release 0.3.0: overload, slow nodes, splits, small memory and 32 machines |
 | [earlier-cluster-runs](earlier-cluster-runs.md) | The full peak with 8 shards, its failures, and 2 to 100 nodes |
 | [cluster-stability](cluster-stability.md) | Keeping one slow or lost node from overloading the others |
 | [splits](splits.md) | Splitting shards online: the protocol, its invariants and crash points |

@@ -29,7 +29,7 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
 | Before | 50,000-99,000 | 70-160 | Writes take 3-10 s |
 | Early shedding; the link throttles only its own gateway; verdicts after 2 s | 19,000-105,000, and almost none of 270,000 | 130-725 | **Worse.** The busiest link got a verdict, its clients moved to the next, and so on through all four nodes |
 | No link or PUT verdict while half of the gateways are overloaded | 52,000-93,000 | 57-135 | No verdict. Writes take 0.6 s while all gateways shed, but shedding ended whenever the window opened for 150 ms |
-| Shedding is held for 5 s | Not run here | | [performance.md](../docs/performance.md#overload) has the run on separate machines |
+| Shedding is held for 5 s | Not run here | | [earlier-measurements](earlier-measurements.md#overload) has the run on separate machines |
 
 - **A slow node fills the windows too.** The difference is the throughput, which then collapses. The first version compared it with an average that started at zero, so in the
   simulation a node with 300 ms of delay passed as an overload.

@@ -8,7 +8,7 @@ At the full peak, the neighbor of a frozen node took over a second shard and sta
 ## Reproduction on one machine
 
 Four nodes of 2 cores run in network namespaces, each behind a token bucket of 42 MB/s per direction (`tc tbf`, BBR, the buffer limits of
-[performance.md](../docs/performance.md#several-nodes)). They hold 3M rows and take 60,000 writes/s and 2,000 searches/s, which needs 32-40 MB/s per
+[earlier-measurements](earlier-measurements.md#several-nodes)). They hold 3M rows and take 60,000 writes/s and 2,000 searches/s, which needs 32-40 MB/s per
 node, so a node with two owners cannot carry its load. One node is frozen from 15 s to 25 s. These are single runs, and each row adds to the one above:
 
 | Change | Writes/s after the node's return | Recovery |

@@ -19,7 +19,7 @@ waited for the end of its lease, and then 80 ms for reports.
 | Also the rules of [standby-wait.md](standby-wait.md) and [handovers.md](handovers.md) | 290 ms | 431 ms |
 
 In the run of 602 ms, the dead coordinator's last renewal took effect after the voters had read the record, so both claims failed once.
-[performance.md](../docs/performance.md#failovers-and-restarts) has the figures of real processes.
+[earlier-measurements](earlier-measurements.md#failovers-and-restarts) has the figures of real processes.
 
 **A wrong guess.** The first version tried four connections within 62 ms. At a load average of 125 on 32 cores, four of twelve kills were noticed only
 by their silence, probably because the listener outlasted them. A successful connection now waits for its reset, and 15 of 15 kills were noticed at a load of about 100.

@@ -15,7 +15,7 @@ a LIST and GETs of the log, the seal, another PUT of the manifest, and their own
 
 Two PUTs remain: the manifest with the epoch's end, and the first segment. Overlapping them would write an epoch before the end of the previous one is recorded,
 on which the rules for returned segments rest. The stored formats are unchanged, and every failure falls back to the ordinary takeover.
-[performance.md](../docs/performance.md#failovers-and-restarts) has the measured pauses.
+[earlier-measurements](earlier-measurements.md#failovers-and-restarts) has the measured pauses.
 
 The new epoch starts 400 ms ahead of the coordinator's clock, and the previous one's watermarks count up to there. The model of [standby-wait.md](standby-wait.md)
 has a stale read without that limit, if it covers earlier epochs too, or if a later epoch may start lower.

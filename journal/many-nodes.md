@@ -162,7 +162,7 @@ so the two runs do not isolate that change.
 
 ## Thirty-two machines
 
-`docs/performance.md` has the run. The control threads took 8.4 cores for 1,000,000 writes/s, with 66,000 messages a second in the write lane and 30,000 for coordination. That is 8.4 µs per write,
+[earlier-measurements](earlier-measurements.md#more-nodes) has the run. The control threads took 8.4 cores for 1,000,000 writes/s, with 66,000 messages a second in the write lane and 30,000 for coordination. That is 8.4 µs per write,
 against 9.2 µs on 8 machines before these changes. The changes' CPU time on 8 nodes was not measured: other work made the local runs useless.
 
 One owner's memtables reached 1.2 GiB while its flushes used 0.2 cores and it sent 100-120 MB/s, so its uploads probably limited it. Its searches then took 2.5 times the CPU time.

@@ -29,4 +29,4 @@ A node of 8 GiB with 14.7 GB of rows served nothing. Each page fault read 4 to 5
 At 16 GiB, a replica of 15M rows keeps its indexes, its text and part of its notes. Its share of the peak needs 30,000 reads/s in the cluster. A single node with
 the same rates, which ranks all k neighbors itself, needs 40,000 to 50,000, about the limit of its disk. The query threads then take 2.5 cores, about half of that in `madvise`. A `knn` search reads 30 to 45 pages.
 Not built: 8-bit vectors for the rerank, fetching only the final hits of a paged shard, verifying a merge's inputs while it copies them
-instead of in two more passes, and a lower disk priority for scans. The figures are in [docs/performance.md](../docs/performance.md#tables-beyond-memory).
+instead of in two more passes, and a lower disk priority for scans. The figures are in [earlier-measurements](earlier-measurements.md#tables-beyond-memory).

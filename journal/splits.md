@@ -67,7 +67,7 @@ After step 2 a split only moves forward.
 
 ## Measurements
 
-Method and results are in [performance.md](../docs/performance.md#growth).
+Method and results are in [earlier-measurements](earlier-measurements.md#growth).
 
 | Step of the split of 2 shards of 15M rows | Measured | Guessed |
 |---|---|---|

@@ -4,7 +4,7 @@ One entry per bug: what found it, how it showed, its cause, the fix and its test
 An *audit* is a round of exploratory tests of one area on real processes, named after that area. Its scripts are not in the repository.
 
 Together, the fixes cost 14% more CPU on one node and 39% on three. A single node's p99 rises by 84 ms for writes and 63 ms for searches, by the medians of
-[three alternating runs](../../docs/performance.md#current-release). The single fixes were not separated in those runs.
+[three alternating runs](../earlier-measurements.md#shared-logs-against-020). The single fixes were not separated in those runs.
 
 ## Lost or altered data
 
