@@ -23,3 +23,11 @@ the 16 KiB at which payloads are compressed, so only the row records of `grid` c
 ## What went wrong
 
 The first model wrote whole vector components as `100`, and `_source` returned `100.0`: a vector is stored as `f32`, not as text.
+
+## Format 4
+
+`version-4-killed` has 225 objects and 336 KB. Its generator checks that a shared log, a pool, history objects, checkpoints and
+catalog pages are among them. It waits for the coordinator's garbage collection: a first trial kept 140 replaced states and catalogs.
+
+A history lasts at most 35 days, and a fixture cannot stop the wall clock. The test therefore restores to a time only for 34 days after
+the store was written. The snapshot, which is also a restore point plus history objects, is restored at any date.
