@@ -32,16 +32,22 @@ pub(super) struct ElectionRound {
 
 impl ElectionRound {
     /// Returns for how long this node has taken part in the current round, if it does.
+    ///
+    /// `process_count` includes the registrations that a crash loop has left, so it counts half as much in each round.
     pub(super) fn poll_round(
         &mut self,
         context: &Context,
         suspicion_duration: Duration,
-        node_count: usize,
+        process_count: usize,
     ) -> Option<Duration> {
         let duration = suspicion_duration.checked_sub(FIRST_ROUND_DELAY)?;
         if context.now >= self.end_time {
             self.end_time = context.now + ROUND_DURATION;
-            let count = INITIAL_CONTENDER_COUNT + duration.div_duration_f64(ROUND_DURATION) as u64;
+            let round = duration.div_duration_f64(ROUND_DURATION) as u32;
+            let node_count = (process_count.unbounded_shr(round))
+                .max(context.state.members.len())
+                .max(1);
+            let count = INITIAL_CONTENDER_COUNT + u64::from(round);
             self.is_chosen = context.runtime.generate_random() % (node_count as u64) < count;
         }
         (self.is_chosen).then(|| ROUND_DURATION - (self.end_time - context.now))

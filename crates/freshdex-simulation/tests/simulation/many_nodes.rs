@@ -185,3 +185,30 @@ fn election_among_many_nodes_takes_few_pings_also_without_the_voters() {
         Ok(())
     });
 }
+
+/// Each process of a crash loop leaves a registration, so the cluster seems large.
+#[test]
+fn registrations_of_a_crash_loop_delay_an_election_by_few_rounds() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    run_directed(8, topology, async |fixture| {
+        let (cluster, new_machine) = (&fixture.workload.cluster, topology.node_count);
+        cluster.kill_all_nodes();
+        for _ in 0..60 {
+            cluster.start_node(new_machine);
+            sleep(SECOND / 2).await;
+            cluster.kill_node(new_machine);
+        }
+        let paths = cluster.store.list_objects().into_keys();
+        let registration_count = paths.filter(|path| path.contains("/nodes/")).count();
+        ensure!(registration_count >= 50, "incomplete schedule");
+        cluster.start_node(new_machine);
+        sleep(12 * SECOND).await;
+        let node = cluster.choose_gateway().await;
+        ensure!(node.is_coordinator(), "the only node was not elected");
+        Ok(())
+    });
+}
