@@ -47,3 +47,9 @@ The wrong guess was that the kernel evicts unmapped pages first, and so needs no
 
 The generators sent requests through the faulty node too. Most searches failed while one replica had all reads of its shard, which probably saturates a machine of this speed.
 The cache's disk was synced before the restart, so that fault lost no unsynced file. The history checker found no violation in 108,293 operations, and the benchmark no wrong answer.
+
+## Third run: the fixes
+
+The first run was cut short and preceded both fixes, so question 1 is still open. It needs the same cluster for half an hour.
+
+Thirty-two machines were not run. That run was to follow the targets for 64 and 256 local nodes, and [those are missed](many-nodes.md).
