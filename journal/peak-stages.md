@@ -24,12 +24,12 @@ The first 34 seconds had p99s of 93-101 ms, most of them 94-95. The next 15 had 
 In all, 2,037 batches took over 2 ms to apply, where the median is 0.1. On the busy machine, half of the CPU time of such batches, and 85% of that of long control iterations, was the
 kernel zeroing pages. A huge page took about 5 ms, so the hypervisor probably faults too.
 
-The episode began at about 120 s of uptime, when the allocator checks whether to purge. Three things made a busy node purge memory that it then took back:
+The episode began at roughly 120 s of uptime, when the allocator checks whether to purge, so that is the probable cause. The run did not record the purges. Three things made a busy node purge memory that it then took back:
 
 | Cause | Now |
 |---|---|
 | The heap's size included the copies of files, whose growth triggered a purge | They are subtracted |
-| Any growth counted, also of allocated memory. One such purge returned 15% of the heap | Only unused memory counts, and the purge every 15 minutes is limited to nodes that page |
+| Any growth counted, also of allocated memory. Such a purge returned under a quarter of the heap | Only unused memory counts, and the purge every 15 minutes is limited to nodes that page |
 | After a bulk load, a purge returned 1.7 GB, of which 0.4 GB were faulted in again within 20 s. That window's p99 was 113 ms, and the next ones' 100 and 99 | A busy node keeps unused memory up to an eighth of its spare memory |
 
 A node with little spare memory still has that episode once after a bulk load. It would need a purge that spares recently used pages, which mimalloc does not have.
@@ -42,7 +42,7 @@ A node with little spare memory still has that episode once after a bulk load. I
 | **An apply job reports after 48, 96, 192, ... operations**, not after 128 and then every 512 | At most 1.3 ms of the p99, by the model. The stage's mean fell from 1.0-1.4 to 0.95-1.2 ms, which is within the noise | Model; alternating runs |
 | **Acknowledgements precede the queries of an HTTP pass**, within their time slice | That stage: mean 0.8-1.1 to 0.4-0.6 ms, and 1.9-3.4 to 1.4-1.6 around the p99 | Alternating runs |
 | **The AVX2 scan of vector codes shuffles bytes.** It had looked up floats, with two cross-lane permutes per nibble | 33 to 12 ns per 16 codes in the cache. The AVX2 kernels were 7.4% of the traced run | Microbenchmark on Zen 5 |
-| **The purge rules above** | Not measured alone | |
+| **The purge rules above** | Not measured: other processes saturated the cores in both runs. The heap stayed at 3.1-3.4 GB after the load, where the purge had left 1.4-1.8 | |
 
 The forward index of a segment of 15M rows grows from 28 to about 38 bytes per entry ([exact-statistics](exact-statistics.md)).
 
@@ -54,11 +54,13 @@ The traced run took 17.9 cores, before the last two changes. Rooflines are from 
 | `knn` on the shards | 1.95 | 0.85 | Effort by the shard's share; the AVX2 scan | Each of four shards ranks centroids and scans cells. Recall is 0.96-0.99 per run, so fewer probes would miss 0.95 in some windows |
 | Keyword | 1.6 | 0.6* | Live counts, twice | Dictionary misses in each segment, and exact counts of the memtables' lists |
 | Filter and get, with their sources | 0.9 | 0.2 | Staged prefetches; shares of a page | A hit is about 45 cache lines in five dependent stages. Fewer need a row-major copy |
-| The rest of `http` and `request` | 5.1, of which 1.4 in the kernel | 1.4* | Groups per view, one reactor, fewer threads ([view-groups](view-groups.md)) | 42,000 shard reads a second. No function has 0.5%. Larger groups save 0.4 cores and one reactor 1.1, but at search p99s of 19 and 37 ms |
-| `apply` | 3.2 | 0.55, or 1.4 at the miss latency of a busy host | 15 prefetch variants ([apply-cost](apply-cost.md), [write-path-cost](write-path-cost.md)) | About 100 cache lines per write and replica. Sending tokens and codes to standbys is bounded by 0.3 cores |
+| The rest of `http` and `request` | 5.1, of which 1.4 in the kernel | 1.4* | Groups per view, one reactor, fewer threads ([view-groups](view-groups.md)) | 42,000 shard reads a second. Apart from the kernel and `memmove`, no function has 1%. Larger groups save 0.4 cores and one reactor 1.1, but at search p99s of 19 and 37 ms |
+| `apply` | 3.2 | 0.55, or 1.4 at the miss latency of a busy host | Many prefetch variants ([apply-cost](apply-cost.md), [write-path-cost](write-path-cost.md)) | About 100 cache lines per write and replica. Sending tokens and codes to standbys is bounded by 0.3 cores |
 | `control` | 2.9, of which 1.3 in the kernel | 0.8* | Shared votes, relayed results, repeated segments, shared GETs | A wake-up per message. 4 ms between batches saves 0.2 cores for 0.8 ms of the p99 |
 | Flush, merge, transfer | 2.0 | 0.55* | Retired copies, stored token counts | Writing files to tmpfs, zeroing the copies' pages, FSST |
 | The benchmark's exact scans | 0.2 | | | |
+
+An untraced run on that machine, also without the last two changes, took 16.1 cores, at a write p99 of 101 ms and 105 in the worst window.
 
 **No stage is within twice its first roofline, and each has had its redesign, except partitioning by value.** A bound for that, with filters and `knn` reading one shard and
 wrong answers, saved 11% of the foreground threads, before its cost for writes. The others that are known sum to about 2.4 cores, and all but 0.3 of them break a latency limit.
