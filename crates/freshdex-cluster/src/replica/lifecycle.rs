@@ -167,7 +167,9 @@ impl Replica {
                     let replica = engine
                         .as_ref()
                         .map(|engine| OpenReplica::new(context, engine, tail));
-                    let start = events.host.takeover_pacer.reserve_start(context, urgency);
+                    let is_failover = replica.is_some() && handover.is_none();
+                    let start =
+                        (events.host.takeover_pacer).reserve_start(context, urgency, is_failover);
                     let task = runtime.spawn(Executor::Control, async move {
                         start.await;
                         events.send_event(match take_over_shard(&events, epoch, replica).await {
@@ -190,7 +192,10 @@ impl Replica {
                     ),
                 },
                 (None, None) => {
-                    let start = events.host.standby_pacer.reserve_start(context, urgency);
+                    let start = events
+                        .host
+                        .standby_pacer
+                        .reserve_start(context, urgency, false);
                     Role::Opening {
                         start_time: context.now,
                         _task: runtime.spawn(Executor::Transfer, async move {

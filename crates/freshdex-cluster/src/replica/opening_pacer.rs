@@ -18,6 +18,9 @@ use crate::rpc::Context;
 /// How far the starts may run ahead of their mean rate. That is 256 of them by default.
 const BURST_TOLERANCE: Duration = Duration::from_millis(640);
 
+/// After a failure in a large catalog, the requested takeovers have the node's store requests to themselves for this long.
+const IDLE_FAILOVER_DELAY: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct OpeningPacer {
     /// When the next start would be due without bursts.
@@ -30,10 +33,14 @@ impl OpeningPacer {
         &self,
         context: &Context,
         urgency: Arc<Notify>,
+        is_failover: bool,
     ) -> impl Future<Output = ()> + use<> {
         let mut nominal_time = self.nominal_time.lock();
         *nominal_time = context.now.max(*nominal_time) + context.config.opening_interval;
-        let delay = nominal_time.saturating_sub(context.now + BURST_TOLERANCE);
+        let delay = match is_failover && context.state.has_many_indexes() {
+            true => *nominal_time - context.now + IDLE_FAILOVER_DELAY,
+            false => nominal_time.saturating_sub(context.now + BURST_TOLERANCE),
+        };
         // The gateways of an earlier release send no requests for takeovers.
         let is_delayed =
             !delay.is_zero() && context.state.get_cluster_version() >= ClusterVersion::V4;

@@ -153,3 +153,27 @@ fn requested_index_is_taken_over_before_idle_ones() {
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+#[test]
+fn requested_takeovers_of_a_large_catalog_precede_all_idle_ones() {
+    run_directed_with_config(1, TOPOLOGY, &create_node_config(), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let indexes = fixture.create_tenants(0..260, 1).await?;
+        cluster.wait_until_green().await?;
+        sleep(3 * SECOND).await;
+        let coordinator = fixture.find_coordinator().process.machine;
+        let victim = (coordinator + 1) % TOPOLOGY.node_count;
+        cluster.kill_node(victim);
+        let request = fixture.find_coordinator().call_node(|node| async move {
+            let flushes = indexes[..12].iter().map(|index| node.flush_index(index));
+            futures::future::try_join_all(flushes).await?;
+            node.get_cluster_status().await
+        });
+        let status = request.await.context("the gateway has stopped")??;
+        let shards = status.shards.iter();
+        let red_count = shards.filter(|shard| shard.health == Health::Red).count();
+        ensure!(red_count > 60, "{red_count} shards are red");
+        cluster.start_node(victim);
+        cluster.wait_until_green().await.map(drop)
+    });
+}
