@@ -61,6 +61,8 @@ The traced run took 17.9 cores, before the last two changes. Rooflines are from 
 | The benchmark's exact scans | 0.2 | | | |
 
 An untraced run on that machine, also without the last two changes, took 16.1 cores, at a write p99 of 101 ms and 105 in the worst window.
+One with all changes took 16.2 cores, with windows of 100 and 108 ms, while the host withheld 47 s of CPU time. `knn` fell from 1,222 to 957 µs, and the largest heap rose
+from 2.2 to 3.0 GiB. **So the purge rules have no demonstrated gain, and the write p99 is still missed.**
 
 **No stage is within twice its first roofline, and each has had its redesign, except partitioning by value.** A bound for that, with filters and `knn` reading one shard and
 wrong answers, saved 11% of the foreground threads, before its cost for writes. The others that are known sum to about 2.4 cores, and all but 0.3 of them break a latency limit.
