@@ -71,6 +71,8 @@ On real processes and a quiet machine, one run each:
 | 4 nodes, 2 shards | 14 | 160 | 202 | 0.06 |
 | 64 nodes, 32 shards, before | 156 | 1,550 | 1,518 | 1.14 |
 | The same after the four changes, without the epoch query | 90 | 1,265 | 1,526 | 0.55 |
+| With the epoch query, which raises 4 nodes to 17 messages and 165 µs | 120 | 1,310 | 1,522 | 0.57 |
+| Also with `--wal-interval 40ms`, at a write p99 of 151 ms instead of 97 | 100 | 1,150 | 789 | |
 
 **The targets of 100 messages and of 3 times the CPU time are below this design's floor.** Twenty rows touch 15 of 32 shards, and 2 of 2. Each participant takes a prepare, a PUT, an epoch query and its answer, a vote, the outcome,
 a stream message and a report: 7 messages, or 105 a bulk, of which those of neighboring batches merge a few. The heartbeats add 13. Without its idle share, a participant costs 1.3 ms of CPU time on both clusters, so the CPU time per row
@@ -89,7 +91,7 @@ and status requests decide every durable batch. It finds 8 of 8 seeded defects. 
 Above 16 nodes, only the voters take part at once. The others draw rounds of 2 s, with three nodes in the first and one more in each further one, so a minority without a voter still claims after the grace.
 With 32 processes, a killed coordinator pauses writes for 111-170 ms.
 
-That was not enough for 256 simultaneous starts on one machine: the store's requests time out, and the cause was not isolated. The measurement now starts 16 nodes at a time.
+That was not enough for 256 simultaneous starts on one machine: the store's requests time out, and the cause was not isolated. Started 16 at a time, 256 nodes idle on 2.13 cores, and pass the history checker (19,235 operations) while ten are killed.
 
 ## Slow owners
 
