@@ -30,9 +30,9 @@ The episode began at roughly 120 s of uptime, when the allocator checks whether 
 |---|---|
 | The heap's size included the copies of files, whose growth triggered a purge | They are subtracted |
 | Any growth counted, also of allocated memory. Such a purge returned under a quarter of the heap | Only unused memory counts, and the purge every 15 minutes is limited to nodes that page |
-| After a bulk load, a purge returned 1.7 GB, of which 0.4 GB were faulted in again within 20 s. That window's p99 was 113 ms, and the next ones' 100 and 99 | A busy node keeps unused memory up to an eighth of its spare memory |
+| After a bulk load, a purge returned 1.7 GB, of which 0.4 GB were faulted in again within 20 s. That window's p99 was 113 ms, and the next ones' 100 and 99 | Unchanged. Keeping unused memory up to an eighth of the spare memory (`c73663fe`) showed no gain for 0.8 GiB more, and is reverted |
 
-A node with little spare memory still has that episode once after a bulk load. It would need a purge that spares recently used pages, which mimalloc does not have.
+A node therefore still has that episode once after a bulk load. Avoiding it would need a purge that spares recently used pages, which mimalloc does not have.
 
 ## Each change alone
 | Change | Gain | Method |
@@ -42,7 +42,7 @@ A node with little spare memory still has that episode once after a bulk load. I
 | **An apply job reports after 48, 96, 192, ... operations**, not after 128 and then every 512 | At most 1.3 ms of the p99, by the model. The stage's mean fell from 1.0-1.4 to 0.95-1.2 ms, which is within the noise | Model; alternating runs |
 | **Acknowledgements precede the queries of an HTTP pass**, within their time slice | That stage: mean 0.8-1.1 to 0.4-0.6 ms, and 1.9-3.4 to 1.4-1.6 around the p99 | Alternating runs |
 | **The AVX2 scan of vector codes shuffles bytes.** It had looked up floats, with two cross-lane permutes per nibble | 33 to 12 ns per 16 codes in the cache. The AVX2 kernels were 7.4% of the traced run | Microbenchmark on Zen 5 |
-| **The purge rules above** | Not measured: other processes saturated the cores in both runs. The heap stayed at 3.1-3.4 GB after the load, where the purge had left 1.4-1.8 | |
+| **The purge rules above**, with the reverted one | Not measured: other processes saturated the cores in both runs. The heap stayed at 3.1-3.4 GB after the load, where the purge had left 1.4-1.8 | |
 
 The forward index of a segment of 15M rows grows from 28 to about 38 bytes per entry ([exact-statistics](exact-statistics.md)).
 
@@ -61,7 +61,7 @@ The traced run took 17.9 cores, before the last two changes. Rooflines are from 
 | The benchmark's exact scans | 0.2 | | | |
 
 An untraced run on that machine, also without the last two changes, took 16.1 cores, at a write p99 of 101 ms and 105 in the worst window.
-One with all changes took 16.2 cores, with windows of 100 and 108 ms, while the host withheld 47 s of CPU time. `knn` fell from 1,222 to 957 µs, and the largest heap rose
+One with all changes, the reverted one too, took 16.2 cores, with windows of 100 and 108 ms, while the host withheld 47 s of CPU time. `knn` fell from 1,222 to 957 µs, and the largest heap rose
 from 2.2 to 3.0 GiB. **So the purge rules have no demonstrated gain, and the write p99 is still missed.**
 
 **No stage is within twice its first roofline, and each has had its redesign, except partitioning by value.** A bound for that, with filters and `knn` reading one shard and

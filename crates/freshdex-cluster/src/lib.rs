@@ -38,7 +38,7 @@ pub use freshdex_shard::is_any_region_paged;
 pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
-pub use replica::storage::memory::{get_spare_memory_bytes, measure_total_memory};
+pub use replica::storage::memory::measure_total_memory;
 pub use replica::storage::pages::count_file_copy_bytes;
 pub use replica::storage::repository::RepositoryOpener;
 pub use rpc::{Message, MessageReceiver, Network, SegmentCounts, TcpNetwork};

@@ -4,7 +4,7 @@
 //! unmaps that memory and zeroes it again. mimalloc also purges on whichever thread allocates after the delay, and a
 //! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
 //! A busy node takes the purged memory back within seconds, and meanwhile misses its latency limits, so it purges only
-//! if the unused part of its heap is large, also beside the spare memory, or if memory is short.
+//! if much of its heap has become unused, or if memory is short.
 //! `journal/threads.md` and `journal/peak-stages.md` have the measurements.
 
 mod thread_cache;
@@ -54,8 +54,6 @@ struct PurgeState {
     heap_bytes: u64,
     /// The increase of the heap's bytes that are not allocated, from their minimum.
     freed_bytes: u64,
-    /// By how much the process can grow.
-    spare_bytes: u64,
     is_memory_short: bool,
 }
 
@@ -66,9 +64,7 @@ impl PurgeState {
                 self.freed_bytes > self.heap_bytes / 8
                     || self.interval_count >= MAX_INTERVALS_WITH_SHORT_MEMORY
             }
-            false => {
-                self.freed_bytes > (self.heap_bytes / 4).max(self.spare_bytes / 8).max(1 << 30)
-            }
+            false => self.freed_bytes > (self.heap_bytes / 4).max(1 << 30),
         };
         self.busy_core_count < BUSY_CORE_COUNT || exceeds_busy_limit
     }
@@ -99,7 +95,6 @@ fn wait_for_purge(interval: Duration) {
             busy_core_count: (get_process_cpu_time() - start_cpu_time).div_duration_f64(interval),
             heap_bytes,
             freed_bytes: unused_bytes - min_unused_bytes,
-            spare_bytes: freshdex_cluster::get_spare_memory_bytes(),
             is_memory_short: freshdex_cluster::is_any_region_paged(),
         };
         if state.is_purge_due() {
@@ -204,7 +199,6 @@ mod tests {
                 busy_core_count,
                 heap_bytes: heap_mib << 20,
                 freed_bytes: freed_mib << 20,
-                spare_bytes: 0,
                 is_memory_short,
             };
             assert_eq!(
@@ -212,23 +206,6 @@ mod tests {
                 expected,
                 "{freed_mib} of {heap_mib} MiB"
             );
-        }
-    }
-
-    #[test]
-    fn only_a_busy_process_keeps_freed_memory_beside_much_spare_memory() {
-        for (busy_core_count, spare_gib, expected) in
-            [(2.0, 15, true), (2.0, 17, false), (0.1, 17, true)]
-        {
-            let state = PurgeState {
-                interval_count: 1,
-                busy_core_count,
-                heap_bytes: 4 << 30,
-                freed_bytes: 2 << 30,
-                spare_bytes: spare_gib << 30,
-                is_memory_short: false,
-            };
-            assert_eq!(state.is_purge_due(), expected, "{spare_gib} GiB");
         }
     }
 

@@ -1,7 +1,6 @@
 //! Measures how much memory the kernel can use for this node's table files, and passes that to the [`PageCache`].
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::{fs, io, thread};
 
@@ -36,13 +35,6 @@ const CGROUP_VERSIONS: [CgroupVersion; 2] = [
     },
 ];
 
-static LAST_CAPACITY_BYTES: AtomicU64 = AtomicU64::new(0);
-
-/// Returns by how much the process's memory could grow at the last tick, or 0 in a process without a cache.
-pub fn get_spare_memory_bytes() -> u64 {
-    LAST_CAPACITY_BYTES.load(Relaxed)
-}
-
 /// Returns the page cache for the files in `directory`, which a thread adapts to the free memory until it is dropped.
 /// With `limit_bytes`, the process's heap and its resident regions together also stay below that.
 /// The thread limits `copies` too.
@@ -56,7 +48,6 @@ pub(super) fn start_page_cache(
     let limited_copies = copies.clone();
     let run_tick = move |page_cache: &PageCache| {
         let capacity_bytes = measure_capacity(Path::new("/"), limit_bytes);
-        LAST_CAPACITY_BYTES.store(capacity_bytes, Relaxed);
         limited_copies.set_free_bytes(capacity_bytes);
         page_cache.run_tick(if is_tmpfs { u64::MAX } else { capacity_bytes });
     };
