@@ -4,11 +4,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};
 use tokio::time::{Instant, sleep};
 
 use super::{FAULT_DURATION, SEED_COUNT, TOPOLOGY};
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 pub(super) fn is_affected_put(request: &StoreRequest, affects_only_log: bool) -> bool {
     request.method == Method::Put
@@ -264,9 +266,13 @@ fn idle_drain_takes_no_shard_back_if_only_logs_are_slow() {
 }
 
 /// Drains an owner while its standby's GETs and LISTs fail. Returns in how many seeds no write commits 20 s later.
-fn count_outages_of_drain_to_unreadable_target() -> usize {
+fn count_outages_of_drain_to_unreadable_target(max_cluster_version: u32) -> usize {
     let outage_count = AtomicUsize::new(0);
-    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+    let config = NodeConfig {
+        max_cluster_version,
+        ..create_node_config()
+    };
+    run_directed_with_config(SEED_COUNT, TOPOLOGY, &config, async |fixture| {
         let cluster = &fixture.workload.cluster;
         sleep(10 * SECOND).await;
         let owner = fixture.owner.process.machine;
@@ -294,5 +300,8 @@ fn count_outages_of_drain_to_unreadable_target() -> usize {
 
 #[test]
 fn drain_target_without_reads_is_replaced() {
-    assert_eq!(count_outages_of_drain_to_unreadable_target(), 0);
+    assert_eq!(
+        [3, 4].map(count_outages_of_drain_to_unreadable_target),
+        [0, 0]
+    );
 }
