@@ -38,7 +38,9 @@ find_failure() {
   if [[ -n $1 ]]; then
     run_cargo test --test simulation "$1"
   else
-    "$simulation" --seed-count "$seed_count" --thread-count "$thread_count" --failure-limit 1
+    local command=("$simulation" --seed-count "$seed_count" --failure-limit 1)
+    # A defect can abort the process in one seed before another one has reported its failure.
+    "${command[@]}" --thread-count "$thread_count" || (($? <= 1)) || "${command[@]}" --thread-count 1
   fi 2>/dev/null | grep --invert-match 'incomplete schedule' | grep --max-count 1 '^seed ' || true
 }
 

@@ -58,7 +58,13 @@ fn acknowledged_segment_survives_without_its_own_object() {
 /// The other shards commit the batches for which the former owner votes while its successor seals the log.
 #[test]
 fn seal_of_a_busy_log_excludes_no_voted_segment() {
-    for min_sharing_shard_count in [2, usize::MAX] {
+    // Without confirmations, only the seals fence the owner.
+    for (min_sharing_shard_count, confirms_stored_segments) in [
+        (2, true),
+        (2, false),
+        (usize::MAX, true),
+        (usize::MAX, false),
+    ] {
         let topology = Topology {
             node_count: 3,
             shard_count: 6,
@@ -66,6 +72,7 @@ fn seal_of_a_busy_log_excludes_no_voted_segment() {
         };
         let mut config = create_node_config();
         config.min_sharing_shard_count = min_sharing_shard_count;
+        config.confirms_stored_segments = confirms_stored_segments;
         run_directed_with_config(8, topology, &config, async |fixture| {
             let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
             let writes = tokio::spawn(fixture.send_writes(&fixture.owner, 2 * SECOND));

@@ -171,24 +171,31 @@ fn acknowledged_fragments_survive_the_loss_of_their_owner() {
 /// The former owner keeps voting through its pool while its successor reads and seals that.
 #[test]
 fn seal_of_a_busy_pool_excludes_no_voted_fragment() {
-    run_directed_with_config(16, THREE_NODES, &create_pooling_config(), async |fixture| {
-        let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
-        fixture.flush_index().await?;
-        sleep(SECOND).await;
-        let writes = tokio::spawn(fixture.send_writes(&fixture.owner, 2 * SECOND));
-        sleep(SECOND / 2).await;
-        let random = cluster.random.clone();
-        cluster.store.add_rule(2 * SECOND, move |request| {
-            let is_segment_put =
-                (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment);
-            (is_segment_put && request.machine == owner && random.draw_bool(0.3))
-                .then_some(StoreFault::Discard)
+    // Without confirmations, only the seals fence the owner.
+    for confirms_stored_segments in [true, false] {
+        let config = NodeConfig {
+            confirms_stored_segments,
+            ..create_pooling_config()
+        };
+        run_directed_with_config(16, THREE_NODES, &config, async |fixture| {
+            let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
+            fixture.flush_index().await?;
+            sleep(SECOND).await;
+            let writes = tokio::spawn(fixture.send_writes(&fixture.owner, 2 * SECOND));
+            sleep(SECOND / 2).await;
+            let random = cluster.random.clone();
+            cluster.store.add_rule(2 * SECOND, move |request| {
+                let is_segment_put =
+                    (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment);
+                (is_segment_put && request.machine == owner && random.draw_bool(0.3))
+                    .then_some(StoreFault::Discard)
+            });
+            fixture.start_unannounced_handover(2 * SECOND);
+            writes.await?;
+            sleep(3 * SECOND).await;
+            Ok(())
         });
-        fixture.start_unannounced_handover(2 * SECOND);
-        writes.await?;
-        sleep(3 * SECOND).await;
-        Ok(())
-    });
+    }
 }
 
 #[test]
