@@ -141,6 +141,8 @@ async fn describe_task(api: &Api, index: &Index) -> Result<Value, ApiError> {
 pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let api = request.api;
     let waits_for_completion = request.parameters.find_flag("wait_for_completion")? != Some(false);
+    // A node that has just started knows the cluster version only once it has the catalog.
+    let index = find_index(request).await?;
     (api.service.get_cluster_version()).check_feature(ClusterVersion::V4, "[rebuild]")?;
     check_limit(
         "bytes in the body of a rebuild",
@@ -152,7 +154,7 @@ pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiErr
         task_number,
         request_json: decode_text(&request.body)?.to_owned(),
     };
-    apply_action(api, &find_index(request).await?, action).await?;
+    apply_action(api, &index, action).await?;
     let task_id = format_task_id(task_number);
     if !waits_for_completion {
         return Ok(create_json_response(&json!({"task": task_id})));

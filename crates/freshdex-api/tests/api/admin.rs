@@ -338,3 +338,16 @@ async fn node_outside_the_cluster_is_not_ready_and_counts_no_failed_request() {
         "{metrics}"
     );
 }
+
+/// The lookup waits for the catalog, without which a node reports cluster version 0.
+#[tokio::test]
+async fn rebuild_checks_the_cluster_version_after_the_index_lookup() {
+    let server = TestServer::start().await;
+    server.lock_state().cluster_version = Some(freshdex_core::cluster_version::ClusterVersion::V3);
+    for (name, status, text) in [("absent", 404, "absent"), ("shop", 400, "version 4")] {
+        server
+            .send_request(&format!("POST /_freshdex/rebuild/{name}"), "{}")
+            .await
+            .assert_error(status, text);
+    }
+}
