@@ -110,6 +110,8 @@ pub(crate) struct ShardParticipant {
     has_final_freeze: bool,
     /// The highest prepare or commit timestamp of a freeze.
     freeze_timestamp: Timestamp,
+    /// The segment of the last batch with operations that this epoch has logged.
+    last_operations_position: Option<LogPosition>,
 }
 
 impl ShardParticipant {
@@ -147,6 +149,7 @@ impl ShardParticipant {
             resolution_timer: ResolutionTimer::default(),
             has_final_freeze: false,
             freeze_timestamp: Timestamp::ZERO,
+            last_operations_position: None,
         };
         context.observe_clock(highest_prepare_timestamp.to_micros());
         for ReplayedPrepare {
@@ -257,6 +260,12 @@ impl ShardParticipant {
             .any(|(_, prepare)| matches!(prepare.payload, Some(Payload::Operations(_))))
     }
 
+    /// Returns whether the log depends on a pool, and a segment with operations is not durable in the log itself.
+    pub(crate) fn has_pooled_operations(&self) -> bool {
+        self.wal.depends_on_pool()
+            && self.last_operations_position >= Some(self.wal.get_durable_end())
+    }
+
     pub(crate) fn get_highest_prepare_timestamp(&self) -> Timestamp {
         self.highest_prepare_timestamp
     }
@@ -318,6 +327,9 @@ impl ShardParticipant {
             .append_record(context.now, Urgency::Immediate, |buffer| {
                 record.encode_prepare(steady_time, buffer)
             });
+        if matches!(batch.payload, Payload::Operations(_)) {
+            self.last_operations_position = Some(position);
+        }
         let early_votes = self.early_votes.take_votes(batch.id);
         let prepare = self.insert_prepare(prepare_timestamp, position, batch, Some(context.now));
         prepare.not_before = not_before;

@@ -56,7 +56,7 @@ pub(super) struct PoolMembership {
     requested_pool: Option<(PoolId, u64)>,
     /// It is quiet, and the pool accepts its records.
     is_active: bool,
-    /// The pool has taken records since the last freeze.
+    /// The pool has taken records since the last freeze, or operations that share a segment with it.
     pub has_fragments: bool,
 }
 

@@ -253,13 +253,16 @@ impl Owner {
                 .plan_maintenance(context, self.participant.read_steady_time(context))
                 .map(Payload::Maintenance),
         };
-        // The object of a freeze stays, and can hold the operations that are not durable yet. Another freeze follows then.
-        let has_unstored_operations = self.participant.has_unvoted_operations();
+        // The object of a freeze stays, and can hold the operations that are not durable yet, or only in a pool.
+        // Another freeze follows then.
+        let has_pooled_operations = self.participant.has_pooled_operations();
+        let has_unstored_operations =
+            has_pooled_operations || self.participant.has_unvoted_operations();
         if payload.is_some_and(|payload| self.participant.log_own_batch(context, payload)) {
             self.own_prepare_timestamp = self.participant.get_highest_prepare_timestamp();
             if is_due {
                 (self.freeze_deadline, self.shared_log_bytes) = (None, 0);
-                self.pool_membership.has_fragments = false;
+                self.pool_membership.has_fragments = has_pooled_operations;
                 if has_unstored_operations {
                     self.schedule_freeze(context);
                 }

@@ -144,6 +144,32 @@ fn quiet_indexes_share_their_puts_and_a_pool_stays_short() {
 }
 
 #[test]
+fn idle_shard_deletes_the_operations_in_the_segment_of_its_freeze() {
+    let config = NodeConfig {
+        freeze_interval: 2 * SECOND,
+        ..create_pooling_config()
+    };
+    run_directed_with_config(2, THREE_NODES, &config, async |fixture| {
+        let has_logged_rows = || fixture.list_shard_objects("wal/").values().any(has_rows);
+        fixture.flush_index().await?;
+        sleep(12 * SECOND).await;
+        fixture.write_to_pools().await?;
+        fixture.flush_index().await?;
+        sleep(20 * SECOND).await;
+        ensure!(has_logged_rows(), "the second freeze was not deferred");
+        sleep(60 * SECOND).await;
+        ensure!(!has_logged_rows(), "leak: the log has flushed rows");
+        let manifest = fixture.list_shard_objects("manifest");
+        sleep(130 * SECOND).await;
+        ensure!(
+            fixture.list_shard_objects("manifest") == manifest,
+            "the idle shard keeps flushing"
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn acknowledged_fragments_survive_the_loss_of_their_owner() {
     for standby_count in [0, 1] {
         let topology = Topology {
