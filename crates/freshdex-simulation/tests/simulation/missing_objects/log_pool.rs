@@ -170,6 +170,40 @@ fn idle_shard_deletes_the_operations_in_the_segment_of_its_freeze() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the pool keeps the rows")]
+fn known_issue_shard_whose_log_refuses_puts_retains_its_pool() {
+    let topology = Topology {
+        node_count: 1,
+        shard_count: 2,
+        standby_count: 0,
+    };
+    let config = NodeConfig {
+        freeze_interval: 2 * SECOND,
+        ..create_pooling_config()
+    };
+    run_directed_with_config(1, topology, &config, async |fixture| {
+        let workloads = fixture.create_pooled_indexes(1, topology).await?;
+        for shard_id in [1, 0] {
+            let write = workloads[0].send_write_to_shards(&fixture.owner, &[shard_id], 0);
+            ensure!(write.await, "a write failed");
+        }
+        (fixture.workload.cluster.store).add_rule(410 * SECOND, |request| {
+            let is_segment_put =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment);
+            (is_segment_put && request.shard_id == Some(1)).then_some(StoreFault::Fail)
+        });
+        sleep(400 * SECOND).await;
+        let segments = fixture.list_pool_segments().into_values();
+        ensure!(
+            segments.filter(has_rows).count() <= 1,
+            "known issue: the pool keeps the rows of a flushed shard"
+        );
+        sleep(60 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn acknowledged_fragments_survive_the_loss_of_their_owner() {
     for standby_count in [0, 1] {
         let topology = Topology {
