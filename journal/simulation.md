@@ -125,3 +125,33 @@ redraws the seeds, so 8 of them miss on about one commit in 14. The test now run
 | `liveness` | Without faults, the cluster is not green in 15 s, a node fails requests for 10 s, or merges stop |
 | `leak` | After 150 idle seconds the store has obsolete WAL segments, files or indexes (2% of seeds) |
 | `panic`, `unexpected error` | A task panicked, or a request failed with an error that no fault explains |
+
+## Checks of release 0.3.0
+
+**Seeds.** A seed now takes 0.37 s of CPU (thin LTO, a shared machine). The profile is flat: no function but the allocator's has over 4%.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| `1596794f` | about 600 from 900,000,100 on | 1: a pool kept the records of an idle shard (900000347). Later runs did not show it |
+| `5cae96b0` | 6,500 from 920,000,000 on, in finished ranges | 5, all from one cause, below |
+| `2f517483` | 41,500 from 930,008,500 on | 0 |
+
+A crash loop leaves a registration per process. With over 16, a node that is no voter [took part in elections only at random](many-nodes.md), and with 44 a lone
+one waited for over 20 s. The registrations now count half as much in each round. Doubling the contenders instead would have let all nodes of a large cluster ping each other after a store outage.
+
+**The watchdog** ended healthy runs at a low priority, because it counted their wait for a CPU. It now subtracts the run delay that the kernel reports.
+
+**One build for the defects.** A build per defect would take hours. 148 of 151 patches change only function bodies, so each becomes a branch on an
+environment variable. All of them take 80 minutes of CPU. Eleven were not caught at first:
+
+| Defects | Why | Change |
+|---|---|---|
+| `checkpoint-files-collected` | It applied with fuzz at another line, and did not compile. CI's dry run cannot see that | The patch |
+| `claim-without-quorum`, `removed-node-claims`, `tie-after-release` | The majority claimed first or replaced the isolated node before the check, and a draining coordinator now picks its successor | Tests that delay the majority's claim |
+| `last-section-ignored` | The shared log stayed busy, so it needed no seal | A test with an idle one |
+| `collected-fragments-overwritten` | The owner learned of its successor from the store | The test holds those requests too |
+| `pool-not-sealed`, `shared-log-not-sealed`, `single-seal-ends-epoch`, `single-seal-ends-shared-log` | The new confirmation of each segment is a second defense | Their tests also run without it |
+| `stale-base-row-at-handover` | Another seed aborted the process first | The script then repeats the run on one thread |
+
+**Reproductions.** 116 of the 117 scripts of [the earlier bugs](bugs/README.md) pass on `865a8318`. The other is [open by choice](bugs/new-upgrade-opens-lost-shard.md).
+No script needed the new log's paths. The one for pgsync needed the settings that the manual now gives.
