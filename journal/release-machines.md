@@ -53,3 +53,21 @@ The cache's disk was synced before the restart, so that fault lost no unsynced f
 The first run was cut short and preceded both fixes, so question 1 is still open. It needs the same cluster for half an hour.
 
 Thirty-two machines were not run. That run was to follow the targets for 64 and 256 local nodes, and [those are missed](many-nodes.md).
+
+`aa8dc277` with LTO ran on new machines, whose hosts were busier: they took up to 41% of one node's CPU time for a minute, and the UDP echo had a p99 of 68 ms.
+The limits were therefore 370 ms and 155 ms. **The target is missed.**
+
+| | First run | Third run |
+|---|---|---|
+| Windows with a write p99 within that run's limit | 10 of 40 | 20 of 40 |
+| Write p99 of the run; keyword p99, ms | 737; 161 | 836; 561 |
+| Refused, apart from the lost store | 2,887 searches | 0.12% of the writes, 0.08% of the searches |
+| Busy cores | 26.7 | 24.2 |
+| CPU per keyword search; per `knn` search, µs | 1,448; 2,715 | 1,074; 1,883 |
+| Direct compactions per node in 20 minutes | About 2,200, at the second run's rate | 25-526 |
+
+All but 18 refusals fell in the eight windows in which a node was marked unhealthy for slow pings. Those were the three nodes whose hosts took 18-41% in some minute; the others lost at most 7%.
+An unhealthy node refuses writes, and its shard's other replica then has all reads. The second run, on quieter machines, refused one search in 12 minutes.
+
+The two runs are on different machines, so they do not show what the fixes gain in latency. The node evicts a file's pages at growing intervals, and leaves more compactions than the script did.
+Not tried: keeping a slow node's gateway open, and a third replica.
