@@ -67,3 +67,8 @@ Where the control threads get a fraction of a core, 64 concurrent creations stil
   Neither change was measured alone.
 - **A replica needs 500 KB.** With one row it takes about 140 KB and four mappings, of which three are marker files. Huge pages doubled the resident size.
   The largest parts are the tasks' futures, the file's copy and the first segments of the directory's arrays; none exceeds 8%.
+
+## On a quiet machine
+
+`20a185c7`, 10,000 indexes and 500 writes/s, 150 s after their creation, one run per victim: 0.9 cores, 126 PUT/s and 2 LIST/s. The slowest write took 2.1 s after an owner's kill and 2.8 s after the coordinator's.
+After only 30 s, during the first flushes, `ad9d809a` took 3.6 and 2.9 s. `a5b27f31` was not measured there.
