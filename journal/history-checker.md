@@ -154,3 +154,17 @@ On separate machines, each node is a 2-core VM. The checker runs with `--url URL
 | Answers checked by the background load | 478,184, none wrong | 654,474, none wrong |
 
 Two [earlier runs](earlier-cluster-runs.md#other-earlier-runs) had an unexplained delay and an unexplained rejection.
+
+## Release 0.3.0
+
+An audit with its own checker used shared and pooled logs on 1 to 20 nodes, with up to 2,000 indexes and two rolling upgrades. It removed 1,750 seals, and a former owner stored a segment in the place of 260.
+Its checker caught all 22 falsified records.
+
+| Code | Runs | Minutes | Operations | Faults | Violations |
+|---|---|---|---|---|---|
+| `66288d03` | 10 | 33 | 340,632 | 124 | 0 |
+| `bcffff91` | 9 | 49 | 359,560 | 238 | 0 |
+| `20a185c7` | 4 | 24 | 218,966 | 133 | 0 |
+
+It found two other bugs, which are fixed: a replaced value stayed in an idle pooled shard's log, and a node that had just started refused a rebuild.
+One observation has no known cause. With 2,000 indexes on three nodes, `--flush-interval 2s` and four runnable threads per core, there were 36 elections in 7 minutes, and a restart without caches took about 150 s.

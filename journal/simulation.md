@@ -135,6 +135,7 @@ redraws the seeds, so 8 of them miss on about one commit in 14. The test now run
 | `1596794f` | about 600 from 900,000,100 on | 1: a pool kept the records of an idle shard (900000347). Later runs did not show it |
 | `5cae96b0` | 6,500 from 920,000,000 on, in finished ranges | 5, and 2 in unfinished ranges, all from the cause below. They pass on `2f517483` |
 | `2f517483` | 50,000 from 930,000,000 on | 0 |
+| `034fa14d` | 9,000 from 940,000,000 on | 0 |
 
 A crash loop leaves a registration per process. With over 16, a node that is no voter [took part in elections only at random](many-nodes.md), and with 44 a lone
 one waited for over 20 s. The registrations now count half as much in each round. Doubling the contenders instead would have let all nodes of a large cluster ping each other after a store outage.
