@@ -13,15 +13,18 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// Adds [`SemanticsVersion::V4`], and every format, message and request that release 0.2.0 does not know.
     pub const V4: Self = Self(4);
+    /// Adds [`SemanticsVersion::V5`], and every format, message and request that release 0.3.0 does not know.
+    pub const V5: Self = Self(5);
     /// The newest version that this release supports.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
-    /// Returns the format version of states, catalogs and manifests. Release 0.2.0 ignores unknown members, so it must be
-    /// unable to read those of version 4.
+    /// Returns the format version of states, catalogs and manifests. A release ignores unknown members, so it must be
+    /// unable to read the objects of a cluster version that it does not support.
     pub fn get_envelope_version(self) -> u32 {
         match self.0 {
             ..=3 => 2,
-            4.. => 3,
+            4 => 3,
+            5.. => 4,
         }
     }
 
@@ -29,7 +32,8 @@ impl ClusterVersion {
     pub fn get_semantics(self) -> SemanticsVersion {
         match self.0 {
             ..=3 => SemanticsVersion::V3,
-            4.. => SemanticsVersion::V4,
+            4 => SemanticsVersion::V4,
+            5.. => SemanticsVersion::V5,
         }
     }
 

@@ -302,6 +302,7 @@ async fn operations_have_the_semantics_of_the_cluster_version() {
         (ClusterVersion(0), SemanticsVersion::V3),
         (ClusterVersion::V3, SemanticsVersion::V3),
         (ClusterVersion::V4, SemanticsVersion::V4),
+        (ClusterVersion::V5, SemanticsVersion::V5),
     ] {
         let server = TestServer::start().await;
         server.lock_state().cluster_version = Some(cluster_version);

@@ -142,7 +142,7 @@ impl StoredState {
 impl Record for StoredState {
     const FORMAT: Format = Format {
         magic: *b"FDXS",
-        version: 3,
+        version: 4,
     };
 
     fn get_format_version(&self) -> u32 {
@@ -256,7 +256,7 @@ pub(super) struct StoredCatalog {
 impl Record for StoredCatalog {
     const FORMAT: Format = Format {
         magic: *b"FDXD",
-        version: 3,
+        version: 4,
     };
 
     fn get_format_version(&self) -> u32 {

@@ -40,12 +40,14 @@ pub enum SemanticsVersion {
     V3 = 2,
     /// Changes results of [`Self::V3`], as `docs/formats/cluster.md` lists. It needs cluster version 4.
     V4 = 3,
+    /// Corrects results of [`Self::V4`], as `docs/formats/cluster.md` lists. It needs cluster version 5.
+    V5 = 4,
 }
 
 impl SemanticsVersion {
     /// The newest version, which [`encode_operation`] writes. A gateway replaces it by that of
     /// [`crate::cluster_version::ClusterVersion::get_semantics`].
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -340,10 +342,10 @@ impl<'a> OperationDecoder<'a> {
 
     fn read_operation(&mut self) -> Option<Operation<'a>> {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
-        use SemanticsVersion::{V1, V2, V3, V4};
+        use SemanticsVersion::{V1, V2, V3, V4, V5};
         let [header, condition_tag] = self.0.read_array()?;
         let kind = *[Index, Create, Update, Upsert, Delete].get(usize::from(header & KIND_MASK))?;
-        let semantics = *[V1, V2, V3, V4].get(usize::from(header >> SEMANTICS_SHIFT))?;
+        let semantics = *[V1, V2, V3, V4, V5].get(usize::from(header >> SEMANTICS_SHIFT))?;
         let mut read_operand = || self.0.read_array().map(u64::from_le_bytes);
         let condition = match condition_tag & !EXTENSION_FLAG {
             0 => Condition::None,

@@ -224,20 +224,29 @@ fn node_exits_without_a_write_beside_version_2_and_upgrades_it_after_a_full_stop
         ensure!(!has_written.load(Relaxed), "a node has changed the store");
         fixture.start_cluster(fixture.stop_cluster().await);
         sleep(5 * SECOND).await;
-        ensure!(cluster.wait_until_green().await?.cluster_version == 4);
+        ensure!(cluster.wait_until_green().await?.cluster_version == 5);
         Ok(())
     });
 }
 
 #[test]
-fn envelope_versions_rise_with_cluster_version_4() {
+fn envelope_versions_rise_from_cluster_version_3() {
+    check_envelope_versions(3, 2);
+}
+
+#[test]
+fn envelope_versions_rise_from_cluster_version_4() {
+    check_envelope_versions(4, 3);
+}
+
+fn check_envelope_versions(max_cluster_version: u32, old_version: u32) {
     let config = NodeConfig {
-        max_cluster_version: 3,
+        max_cluster_version,
         ..create_node_config()
     };
     run_directed_with_config(2, TOPOLOGY, &config, async |fixture| {
         let cluster = &fixture.workload.cluster;
-        for (machine, expected_version) in [(0, 2), (1, 2), (2, 3)] {
+        for (machine, expected_version) in [(0, old_version), (1, old_version), (2, 4)] {
             fixture.replace_process(machine, true).await?;
             let (gateway, index) = (
                 cluster.choose_gateway().await,

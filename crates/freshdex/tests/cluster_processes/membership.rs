@@ -75,7 +75,7 @@ async fn rolling_upgrade_fails_no_request_through_the_other_nodes() -> Result<()
     let workload = start_workload(&cluster, cluster.get_clients()).await?;
     let old_flags = cluster.options.node_flags.clone();
     for node in 0..3 {
-        assert_eq!(cluster.get_shards().await?["cluster_version"], 4);
+        assert_eq!(cluster.get_shards().await?["cluster_version"], 5);
         let new_flags = [
             "--test-next-cluster-version".to_owned(),
             format!("--zone=zone-{node}"),
@@ -96,7 +96,7 @@ async fn rolling_upgrade_fails_no_request_through_the_other_nodes() -> Result<()
         );
     }
     wait_until(TIMEOUT, async || {
-        ensure!(cluster.get_shards().await?["cluster_version"] == 5);
+        ensure!(cluster.get_shards().await?["cluster_version"] == 6);
         Ok(())
     })
     .await?;
@@ -105,14 +105,14 @@ async fn rolling_upgrade_fails_no_request_through_the_other_nodes() -> Result<()
     let path = "/_cat/nodes?format=json&h=name,zone,max_cluster_version";
     assert_eq!(
         cluster.get_clients()[0].get_json(path).await?[1],
-        json!({"name": "node-1", "zone": "zone-1", "max_cluster_version": "5"})
+        json!({"name": "node-1", "zone": "zone-1", "max_cluster_version": "6"})
     );
 
     cluster.options.node_flags = old_flags;
     let mut old_release = cluster.build_node_command(3, &cluster.get_store_urls());
     let output = tokio::time::timeout(TIMEOUT, old_release.output()).await??;
     let message = String::from_utf8_lossy(&output.stderr);
-    assert!(message.contains("has cluster version 5"), "{message}");
+    assert!(message.contains("has cluster version 6"), "{message}");
     Ok(())
 }
 

@@ -76,7 +76,7 @@ pub(crate) struct Manifest {
 impl Record for Manifest {
     const FORMAT: Format = Format {
         magic: *b"FDXM",
-        version: 3,
+        version: 4,
     };
 
     fn get_format_version(&self) -> u32 {
