@@ -246,7 +246,9 @@ fn check_envelope_versions(max_cluster_version: u32, old_version: u32) {
     };
     run_directed_with_config(2, TOPOLOGY, &config, async |fixture| {
         let cluster = &fixture.workload.cluster;
-        for (machine, expected_version) in [(0, old_version), (1, old_version), (2, 4)] {
+        for (machine, expected_version) in
+            [(0, old_version), (1, old_version), (2, old_version + 1)]
+        {
             fixture.replace_process(machine, true).await?;
             let (gateway, index) = (
                 cluster.choose_gateway().await,
