@@ -177,6 +177,11 @@ impl Builtin {
         self <= Self::Merge
     }
 
+    /// Returns whether it yields another stream if its receiver is one.
+    pub fn is_stream_step(self) -> bool {
+        (Self::Stream..=Self::Skip).contains(&self)
+    }
+
     pub fn needs_search(self) -> bool {
         self >= Self::Saturation
     }
@@ -196,6 +201,14 @@ impl Builtin {
             _ => Type::Def,
         }
     }
+}
+
+/// Returns the type of the parameters of the static method `name`, if that shares its [`Builtin`] with other types.
+pub fn find_parameter_type(name: &str) -> Option<Type> {
+    let (class, "toString" | "compare") = name.split_once('.')? else {
+        return None;
+    };
+    Type::find_boxed_type(class).map(Type::get_unboxed_type)
 }
 
 /// Returns the instruction that pushes `class.name`.

@@ -231,6 +231,31 @@ pub enum Type {
     #[strum(to_string = "Map", serialize = "HashMap")]
     Map,
     Def,
+    /// This variant and the later ones are numbers or `null`. Only the compiler has them, and they are never logged.
+    #[strum(to_string = "java.lang.Integer")]
+    BoxedInt,
+    #[strum(to_string = "java.lang.Long")]
+    BoxedLong,
+    #[strum(to_string = "java.lang.Float")]
+    BoxedFloat,
+    #[strum(to_string = "java.lang.Double")]
+    BoxedDouble,
+}
+
+impl Type {
+    pub fn find_boxed_type(class: &str) -> Option<Self> {
+        format!("java.lang.{class}").parse().ok()
+    }
+
+    pub fn get_unboxed_type(self) -> Self {
+        match self {
+            Self::BoxedInt => Self::Int,
+            Self::BoxedLong => Self::Long,
+            Self::BoxedFloat => Self::Float,
+            Self::BoxedDouble => Self::Double,
+            _ => self,
+        }
+    }
 }
 
 #[derive(

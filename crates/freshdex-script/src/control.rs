@@ -32,12 +32,19 @@ pub(crate) struct Control<'a> {
     frames: Vec<Frame>,
     functions: Vec<CodeRange>,
     repetition_count: usize,
+    /// The steps of streams that are running.
+    pub active_step_count: usize,
 }
 
 impl<'a> Control<'a> {
     pub fn load_local(&self, slot: u8) -> Value<'a> {
         let index = self.first_local + usize::from(slot);
         self.locals.get(index).copied().unwrap_or(Value::Null)
+    }
+
+    /// Returns the variables of the current function.
+    pub fn get_frame_locals(&self) -> &[Value<'a>] {
+        &self.locals[self.first_local..]
     }
 
     pub fn store_local(&mut self, slot: u8, value: Value<'a>) {
@@ -158,6 +165,23 @@ impl<'a> Run<'_, 'a> {
         self.push_frame(body, END_OFFSET)?;
         self.execute_from(body.offset as usize)?;
         self.pop_value()
+    }
+
+    /// Calls `run_lambdas` with the elements of the heap's list `captured_list` as the current variables.
+    pub fn run_with_captures<T>(
+        &mut self,
+        captured_list: usize,
+        run_lambdas: impl FnOnce(&mut Self) -> ScriptResult<T>,
+    ) -> ScriptResult<T> {
+        let variables = &self.heap.lists[captured_list].content;
+        self.heap.count_work(variables.len())?;
+        let local_count = self.control.locals.len();
+        self.control.locals.extend_from_slice(variables);
+        let first_local = std::mem::replace(&mut self.control.first_local, local_count);
+        let result = run_lambdas(self);
+        self.control.locals.truncate(local_count);
+        self.control.first_local = first_local;
+        result
     }
 
     fn push_frame(&mut self, body: CodeRange, return_offset: usize) -> ScriptResult<()> {

@@ -14,8 +14,10 @@ use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
 use crate::code::Type;
+use crate::library::StreamStep;
 use crate::paths::KeyUses;
 use crate::value::{ScriptResult, Value, create_argument_error};
+use crate::views::{EntryTable, View};
 
 /// The most bytes that one run parses, compares, creates and writes.
 pub const MAX_WORK_BYTES: usize = 32 << 20;
@@ -47,16 +49,23 @@ pub enum Origin {
     ReadOnly,
     /// A stream or an optional, which is evaluated at once. The type is that of its elements.
     Stream(Type),
-    /// The keys, values or entries of a map. `key_list` is a parallel list of the keys.
-    View {
-        map: u32,
-        key_list: u32,
+    /// The keys, values or entries of a map.
+    View(View),
+    /// A read-only range of the list `parent`, which is valid while that has the structure version `parent_version`.
+    SubList {
+        parent: u32,
+        start: u32,
+        parent_version: u32,
     },
+    /// A Java array, which is no `List`.
+    Array,
 }
 
 pub struct List<'a> {
     pub content: Vec<Value<'a>>,
     pub origin: Origin,
+    /// Counts the changes other than the replacement of one element.
+    pub structure_version: u32,
 }
 
 pub struct Map<'a> {
@@ -64,6 +73,8 @@ pub struct Map<'a> {
     pub origin: Origin,
     /// The path of the stored object that the map is, if its dotted keys can be [paths](crate::paths).
     pub path: Option<&'a str>,
+    /// Counts the changes.
+    pub version: u32,
 }
 
 pub struct Heap<'a> {
@@ -71,6 +82,8 @@ pub struct Heap<'a> {
     pub schema: &'a Schema,
     pub lists: Vec<List<'a>>,
     pub maps: Vec<Map<'a>>,
+    pub entry_table: RefCell<EntryTable<'a>>,
+    pub(crate) stream_steps: Vec<StreamStep<'a>>,
     pub key_uses: RefCell<KeyUses<'a>>,
     pub work_bytes: Cell<usize>,
     /// Whether the run has needed all members of [`Value::Source`] at once.
@@ -107,6 +120,8 @@ impl<'a> Heap<'a> {
             schema,
             lists: Vec::new(),
             maps: Vec::new(),
+            entry_table: RefCell::default(),
+            stream_steps: Vec::new(),
             key_uses: RefCell::default(),
             work_bytes: Cell::new(0),
             needs_whole_source: Cell::new(false),
@@ -119,6 +134,10 @@ impl<'a> Heap<'a> {
 
     pub fn has_version_3(&self) -> bool {
         self.semantics >= SemanticsVersion::V3
+    }
+
+    pub fn has_version_5(&self) -> bool {
+        self.semantics >= SemanticsVersion::V5
     }
 
     /// Returns whether dotted keys follow [`crate::paths`] instead of [`crate::version_3`].
@@ -187,6 +206,19 @@ impl<'a> Heap<'a> {
         Ok(Value::String(text))
     }
 
+    /// Returns the string of the UTF-16 code `units`. It keeps each half of a surrogate pair for a stored value.
+    pub fn create_utf16_string(&self, units: &[u16]) -> ScriptResult<Value<'a>> {
+        let string = self.create_string(&[&String::from_utf16_lossy(units)])?;
+        let is_unpaired = |result: Result<char, _>| result.is_err();
+        if self.has_version_5() && char::decode_utf16(units.iter().copied()).any(is_unpaired) {
+            let escapes = String::from_iter(units.iter().map(|unit| format!("\\u{unit:04x}")));
+            self.count_work(escapes.len())?;
+            let json = self.arena.alloc_str(&format!("\"{escapes}\""));
+            self.record_original_text(string.expect_string()?, json);
+        }
+        Ok(string)
+    }
+
     fn record_original_text(&self, text: &'a str, json: &'a str) {
         (self.original_texts.borrow_mut()).insert((text.as_ptr().addr(), text.len()), json);
     }
@@ -200,7 +232,11 @@ impl<'a> Heap<'a> {
     }
 
     pub fn create_list(&mut self, content: Vec<Value<'a>>, origin: Origin) -> Value<'a> {
-        self.lists.push(List { content, origin });
+        self.lists.push(List {
+            content,
+            origin,
+            structure_version: 0,
+        });
         Value::List(self.lists.len() - 1)
     }
 
@@ -209,6 +245,7 @@ impl<'a> Heap<'a> {
             content,
             origin,
             path: None,
+            version: 0,
         });
         Value::Map(self.maps.len() - 1)
     }
@@ -310,9 +347,16 @@ impl<'a> Heap<'a> {
                 self.count_work(left.len().min(right.len()))?;
                 Ok(left == right)
             }
-            (Value::List(left), Value::List(right)) => {
-                let [left, right] = [left, right].map(|index| &self.lists[index].content);
-                for (&left, &right) in left.iter().zip(right) {
+            (Value::Entry(left), Value::Entry(right)) if self.has_version_5() => {
+                self.are_entries_equal([left, right], depth)
+            }
+            (Value::List(left), Value::List(right))
+            | (Value::Optional(left), Value::Optional(right)) => {
+                if let Some(is_equal) = self.compare_non_lists([left, right], depth)? {
+                    return Ok(is_equal);
+                }
+                let (left, right) = (self.get_elements(left)?, self.get_elements(right)?);
+                for (&left, &right) in left.iter().zip(&*right) {
                     if !self.are_equal(left, right, depth + 1)? {
                         return Ok(false);
                     }
@@ -376,7 +420,7 @@ impl<'a> Heap<'a> {
             Value::Int(int) => write_integer(output, int),
             Value::List(index) => {
                 output.push(b'[');
-                for (index, &element) in self.lists[index].content.iter().enumerate() {
+                for (index, &element) in self.get_elements(index)?.iter().enumerate() {
                     output.extend((index > 0).then_some(b','));
                     self.write_json(output, element, depth + 1)?;
                 }

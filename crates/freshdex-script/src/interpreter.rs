@@ -15,7 +15,6 @@ use crate::code::{BinaryOperator, Instruction, ScriptCall, Type};
 use crate::control::Control;
 use crate::effect::{Effect, Removal};
 use crate::heap::{Entries, Heap, Origin};
-use crate::library::is_instance;
 use crate::search::RowReader;
 use crate::value::{ScriptResult, Value, create_argument_error};
 use crate::version_3::{Accesses, DottedKeys};
@@ -189,6 +188,8 @@ impl<'a> Interpreter<'a> {
         heap.needs_whole_source.set(false);
         heap.has_stored_dotted_key = false;
         heap.key_uses.take();
+        heap.entry_table.take();
+        heap.stream_steps.clear();
         heap.lists
             .truncate(self.params.map_or(0, |params| params.list_count));
         heap.maps
@@ -370,6 +371,11 @@ impl<'a> Run<'_, 'a> {
                     .cast_to(left.get_type())?
             }
             Instruction::Cast(target) => self.pop_value()?.cast_to(target)?,
+            // Each for-each loop converts its list.
+            Instruction::Convert(Type::List) => {
+                let list = self.pop_value()?.convert_to(Type::List)?;
+                self.heap.start_iteration(list)?
+            }
             Instruction::Convert(target) => self.pop_value()?.convert_to(target)?,
             Instruction::Call(method) => {
                 let mut arguments = [Value::Null; 2];
@@ -399,7 +405,10 @@ impl<'a> Run<'_, 'a> {
                 }
                 self.invoke_builtin(builtin, operands)?
             }
-            Instruction::InstanceOf(class) => Value::Boolean(is_instance(self.pop_value()?, class)),
+            Instruction::InstanceOf(class) => {
+                let value = self.pop_value()?;
+                Value::Boolean(self.is_instance(value, class)?)
+            }
             _ => return Err(create_code_error()),
         };
         self.stack.push(result);

@@ -26,8 +26,10 @@ mod prediction;
 mod search;
 mod static_types;
 mod syntax;
+mod upgrade_hazards;
 mod value;
 mod version_3;
+mod views;
 
 pub use code::ScriptCall;
 pub use compiler::{Script, ScriptKind};
@@ -35,3 +37,4 @@ pub use effect::Effect;
 pub use interpreter::{Interpreter, RowMetadata};
 pub use keyed_loop::KeyedLoop;
 pub use search::{RowSource, ScriptOutput, ScriptRunner, ScriptValue, convert_script_error};
+pub use upgrade_hazards::UpgradeHazards;

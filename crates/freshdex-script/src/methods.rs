@@ -33,7 +33,9 @@ impl<'a> Run<'_, 'a> {
             | Origin::Projection
             | Origin::ReadOnly
             | Origin::Stream(_)
-            | Origin::View { .. } => {}
+            | Origin::View(_)
+            | Origin::SubList { .. }
+            | Origin::Array => {}
             Origin::Params => *self.cached_params = None,
             Origin::Member(index) => {
                 let member = &mut self.members[index];
@@ -48,7 +50,7 @@ impl<'a> Run<'_, 'a> {
                 "a dotted key is below an array, so its list cannot be changed; change each object instead",
             ));
         }
-        if let Origin::ReadOnly | Origin::Stream(_) | Origin::View { .. } =
+        if let Origin::ReadOnly | Origin::Stream(_) | Origin::View(_) | Origin::SubList { .. } =
             self.heap.lists[index].origin
         {
             return Err(create_error(
@@ -58,7 +60,20 @@ impl<'a> Run<'_, 'a> {
         }
         self.record_change(self.heap.lists[index].origin);
         self.accesses.record_change(CollectionId::List(index));
+        self.heap.lists[index].structure_version += 1;
         Ok(&mut self.heap.lists[index].content)
+    }
+
+    /// Returns the old element at the valid `index`. Unlike other changes, this keeps the sublists of `list` valid.
+    pub fn replace_element(
+        &mut self,
+        list: usize,
+        index: usize,
+        value: Value<'a>,
+    ) -> ScriptResult<Value<'a>> {
+        let old_value = std::mem::replace(&mut self.modify_list(list)?[index], value);
+        self.heap.lists[list].structure_version -= 1;
+        Ok(old_value)
     }
 
     /// `removes_key` tells whether the change drops a key of the map, or of a map within it.
@@ -73,6 +88,7 @@ impl<'a> Run<'_, 'a> {
         self.record_change(origin);
         self.accesses.record_change(CollectionId::Map(index));
         self.has_removed_key |= removes_key && matches!(origin, Origin::Member(_));
+        self.heap.maps[index].version += 1;
         Ok(&mut self.heap.maps[index].content)
     }
 
@@ -195,7 +211,9 @@ impl<'a> Run<'_, 'a> {
             (Value::Map(index), None) => {
                 self.heap
                     .count_work(self.heap.maps[index].content.len() * ELEMENT_WORK_BYTES)?;
-                self.modify_map(index, true)?.shift_remove(key);
+                if let Some(old_value) = self.modify_map(index, true)?.shift_remove(key) {
+                    self.heap.detach_entry(index, key, old_value);
+                }
             }
             _ => {
                 self.replace_member(key, value);
@@ -244,7 +262,7 @@ impl<'a> Run<'_, 'a> {
         key: Value<'a>,
         allows_negative: bool,
     ) -> ScriptResult<usize> {
-        let length = self.heap.lists[list].content.len();
+        let length = self.heap.get_elements(list)?.len();
         let mut index = key.expect_int()? as isize;
         if index < 0 && allows_negative {
             index += length as isize;
@@ -263,9 +281,9 @@ impl<'a> Run<'_, 'a> {
             Value::List(_) if key == Value::String("length") => {
                 self.call_method(container, Method::Size, [Value::Null; 2])
             }
-            Value::List(list) if key.get_type() != Type::String => {
-                Ok(self.heap.lists[list].content[self.resolve_index(list, key, true)?])
-            }
+            Value::List(list) if key.get_type() != Type::String => self
+                .heap
+                .get_element_at(list, self.resolve_index(list, key, true)?),
             Value::Entry(_) | Value::Date(_) => self.call_getter(container, key),
             _ => Ok(self.read_entry(container, key)?.unwrap_or(Value::Null)),
         }
@@ -283,7 +301,7 @@ impl<'a> Run<'_, 'a> {
             }
             (Value::List(list), _) if key.get_type() != Type::String => {
                 let index = self.resolve_index(list, key, true)?;
-                self.modify_list(list)?[index] = value;
+                self.replace_element(list, index, value)?;
             }
             (Value::Context, Value::String("op")) => self.operation = value,
             (Value::Context, Value::String("_id")) if self.allows_key_change => {
@@ -322,7 +340,7 @@ impl<'a> Run<'_, 'a> {
             (_, Method::Equals) => self.are_equal(receiver, arguments[0]).map(Value::Boolean),
             (_, Method::ToString) => self.concatenate_values(&[receiver]),
             (Value::List(list), Method::Remove | Method::Clear)
-                if matches!(self.heap.lists[list].origin, Origin::View { .. }) =>
+                if matches!(self.heap.lists[list].origin, Origin::View(_)) =>
             {
                 self.remove_from_view(list, (method == Method::Remove).then_some(arguments[0]))
             }
@@ -332,7 +350,9 @@ impl<'a> Run<'_, 'a> {
             {
                 self.compare_values(receiver, arguments[0]).map(Value::Int)
             }
-            (Value::List(list), _) => self.call_list_method(list, method, arguments[0]),
+            (Value::List(list), _) | (Value::Optional(list), Method::IsEmpty) => {
+                self.call_list_method(list, method, arguments[0])
+            }
             (Value::String(_), _) => self.call_string_method(receiver, method, arguments[0]),
             (Value::Map(_) | Value::Source | Value::Context, _) => {
                 self.call_map_method(receiver, method, arguments)
@@ -400,7 +420,9 @@ impl<'a> Run<'_, 'a> {
             }
             (Method::Clear, Value::Map(index)) => {
                 self.clear_cancelled_keys(map)?;
-                *self.modify_map(index, true)? = Entries::default()
+                for (key, old_value) in std::mem::take(self.modify_map(index, true)?) {
+                    self.heap.detach_entry(index, key, old_value);
+                }
             }
             (Method::Clear, Value::Source) => {
                 self.clear_cancelled_keys(map)?;
@@ -425,7 +447,7 @@ impl<'a> Run<'_, 'a> {
     }
 
     pub fn find_index(&self, list: usize, value: Value<'a>) -> ScriptResult<Option<usize>> {
-        for (index, &element) in self.heap.lists[list].content.iter().enumerate() {
+        for (index, &element) in self.heap.get_elements(list)?.iter().enumerate() {
             if self.heap.are_equal(element, value, 0)? {
                 return Ok(Some(index));
             }
@@ -439,14 +461,14 @@ impl<'a> Run<'_, 'a> {
         method: Method,
         argument: Value<'a>,
     ) -> ScriptResult<Value<'a>> {
-        let length = self.heap.lists[list].content.len();
+        let length = self.heap.get_elements(list)?.len();
         Ok(match (method, argument) {
             (Method::Add, _) => {
                 self.modify_list(list)?.push(argument);
                 Value::Boolean(true)
             }
             (Method::AddAll, Value::List(other)) => {
-                let elements = self.heap.lists[other].content.clone();
+                let elements = self.heap.get_elements(other)?.into_owned();
                 self.heap.count_work(elements.len() * ELEMENT_WORK_BYTES)?;
                 self.modify_list(list)?.extend(&elements);
                 Value::Boolean(!elements.is_empty())
@@ -461,9 +483,9 @@ impl<'a> Run<'_, 'a> {
                 self.find_index(list, argument)?
                     .map_or(-1, |index| index as i32),
             ),
-            (Method::Get, _) => {
-                self.heap.lists[list].content[self.resolve_index(list, argument, false)?]
-            }
+            (Method::Get, _) => self
+                .heap
+                .get_element_at(list, self.resolve_index(list, argument, false)?)?,
             (Method::Remove, _) => {
                 let index = self.resolve_index(list, argument, false)?;
                 self.heap

@@ -37,13 +37,9 @@ const RESERVED_WORDS: [&str; 17] = [
 ];
 
 /// A declaration or a cast treats these like `def`.
-const UNCHECKED_TYPES: [&str; 15] = [
+const UNCHECKED_TYPES: [&str; 11] = [
     "Object",
     "Number",
-    "Integer",
-    "Long",
-    "Float",
-    "Double",
     "Boolean",
     "Collection",
     "Set",
@@ -161,7 +157,8 @@ peg::parser! {
 
         rule type_name() -> Type
             = declared:(name:$(word() ".Entry"?) {?
-                name.parse().ok().or(UNCHECKED_TYPES.contains(&name).then_some(Type::Def)).ok_or("a type")
+                let unchecked_type = UNCHECKED_TYPES.contains(&name).then_some(Type::Def);
+                name.parse().ok().or(unchecked_type).or_else(|| Type::find_boxed_type(name)).ok_or("a type")
             }) _ array:("[" _ "]" _)? { array.map_or(declared, |()| Type::Def) }
 
         rule variable() -> &'input str = name:(name:word() {?
@@ -286,7 +283,8 @@ peg::parser! {
         rule unary() -> Expression<'input>
             = operator:increment() target:nested(<unary()>) { Expression::from_increment(target, operator, false) }
             / prefix:prefix() operand:nested(<unary()>) { Expression::Unary(prefix, Box::new(operand)) }
-            / base:primary() suffixes:suffix()* operator:increment()? {
+            // `(Long)[...]` would be parsed again as an element of a variable, which doubles the time at each level.
+            / !prefix() base:primary() suffixes:suffix()* operator:increment()? {
                 let value = if suffixes.is_empty() { base } else { Expression::Access(Box::new(base), suffixes) };
                 match operator {
                     Some(operator) => Expression::from_increment(value, operator, true),

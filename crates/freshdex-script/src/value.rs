@@ -30,8 +30,12 @@ pub enum Value<'a> {
     Context,
     /// The stored row, which is `ctx._source` until the script assigns that. Its members are read on demand.
     Source,
-    /// An entry of a map: the index of a list of the heap that has the map and the key.
+    /// An entry of a map: an index of the heap's entry table.
     Entry(usize),
+    /// An index of the heap's stream steps. Before semantics version 5, a stream or an optional is a list.
+    Stream(usize),
+    /// The index of a list of the heap that has at most one element.
+    Optional(usize),
     /// Has the number of parameters.
     Lambda(u8, CodeRange),
     /// Milliseconds since the epoch, in UTC. Only a search has this variant and the later ones.
@@ -84,6 +88,8 @@ impl<'a> Value<'a> {
             Self::Null
             | Self::BigNumber(_)
             | Self::Entry(_)
+            | Self::Stream(_)
+            | Self::Optional(_)
             | Self::Lambda(..)
             | Self::Date(_)
             | Self::Point(_)
@@ -114,6 +120,8 @@ impl<'a> Value<'a> {
             Self::Source => "ctx._source".to_owned(),
             Self::Point(_) => "GeoPoint".to_owned(),
             Self::Entry(_) => "Map.Entry".to_owned(),
+            Self::Stream(_) => "Stream".to_owned(),
+            Self::Optional(_) => "Optional".to_owned(),
             Self::Date(_) => "ZonedDateTime".to_owned(),
             _ => self.get_type().to_string(),
         };

@@ -1,7 +1,7 @@
 //! Compiles declared functions, lambdas, and the calls of [`Builtin`] methods.
 
 use super::{Compiler, ScriptKind};
-use crate::builtin::{Builtin, find_constant};
+use crate::builtin::{Builtin, find_constant, find_parameter_type};
 use crate::code::{Instruction, Type};
 use crate::static_types::TargetType::Declared;
 use crate::static_types::get_instruction_type;
@@ -144,16 +144,28 @@ impl<'a> Compiler<'a> {
         for argument in arguments {
             match argument {
                 Expression::Lambda(parameters, body) if parameters.len() <= 2 => {
+                    let first_writable_slot = self.first_writable_slot;
+                    if builtin.is_stream_step() && name != "findAll" {
+                        self.first_writable_slot = self.locals.len();
+                    }
                     let body = self.capture_body(parameters, Some(Type::Def), body)?;
+                    self.first_writable_slot = first_writable_slot;
                     let parameter_count = parameters.len() as u8;
                     self.emit_instruction(Instruction::Lambda(parameter_count, body.len() as u32));
                     self.script.code.extend(body);
                 }
-                _ => drop(self.compile_expression(argument, Declared)?),
+                _ => {
+                    self.compile_expression(argument, Declared)?;
+                    self.emit_instructions(find_parameter_type(name).map(Instruction::Convert));
+                }
             }
         }
         self.script.calls_remove |= builtin.may_mutate();
         self.emit_instruction(Instruction::Invoke(builtin, operand_count as u8));
+        // Of the names of this builtin, only `each` returns its receiver.
+        if builtin == Builtin::ForEach && name != "each" {
+            self.emit_instructions([Instruction::Pop, Instruction::Null]);
+        }
         Ok(builtin.get_static_type())
     }
 }

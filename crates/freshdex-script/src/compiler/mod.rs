@@ -16,6 +16,7 @@ use crate::static_types::{
     get_instruction_type, get_operator_type, get_suffix_type, promote_types,
 };
 use crate::syntax::{Assignment, Expression, Function, Operator, Selector, Statement, Suffix};
+use crate::upgrade_hazards::UpgradeHazards;
 use crate::value::{ScriptResult, create_argument_error};
 
 const MAX_LOCAL_COUNT: usize = 256;
@@ -52,6 +53,7 @@ pub struct Script {
     /// Whether a run of `statements` on sample values can miss a key that the script writes.
     pub(crate) has_unpredictable_keys: bool,
     needs_version_4: bool,
+    pub upgrade_hazards: UpgradeHazards,
 }
 
 impl Script {
@@ -128,6 +130,8 @@ struct Compiler<'a> {
     is_in_loop: bool,
     /// The variables in scope, by slot.
     locals: Vec<(&'a str, Type)>,
+    /// The lower slots are captured by the lambda of a stream's step, which gets a copy of them.
+    first_writable_slot: usize,
     /// The writes that are no statements, and that a condition can therefore skip.
     nested_write_count: usize,
 }
@@ -169,7 +173,18 @@ fn format_null_string() -> Vec<u8> {
 
 impl<'a> Compiler<'a> {
     fn emit_instruction(&mut self, instruction: Instruction<'_>) {
-        encode_instruction(&mut self.script.code, instruction);
+        let unboxed_instruction = match instruction {
+            Instruction::Cast(target) if target > Type::Def => {
+                Instruction::Cast(target.get_unboxed_type())
+            }
+            Instruction::Convert(target) if target > Type::Def => {
+                Instruction::Convert(target.get_unboxed_type())
+            }
+            _ => return encode_instruction(&mut self.script.code, instruction),
+        };
+        let mut code = Vec::new();
+        encode_instruction(&mut code, unboxed_instruction);
+        (self.script.code).extend(join_branches(Instruction::JumpIfNull, code, &[]));
     }
 
     /// Returns the code that `compile` emits, instead of appending it.
@@ -268,16 +283,20 @@ impl<'a> Compiler<'a> {
             let block = self.capture_code(|compiler| compiler.compile_block(block, has_result))?;
             compiled_branches.push((condition, block));
         }
-        let mut code =
+        let last_block =
             self.capture_code(|compiler| compiler.compile_block(otherwise, has_result))?;
-        for (condition, block) in compiled_branches.into_iter().rev() {
-            code = [
-                condition,
-                join_branches(Instruction::JumpIfFalse, block, &code),
-            ]
-            .concat();
+        let mut later_bytes = last_block.len();
+        for (condition, block) in compiled_branches.iter_mut().rev() {
+            if later_bytes > 0 {
+                encode_instruction(block, Instruction::Jump(later_bytes as u32));
+            }
+            encode_instruction(condition, Instruction::JumpIfFalse(block.len() as u32));
+            later_bytes += condition.len() + block.len();
         }
-        self.script.code.extend(code);
+        for (condition, block) in compiled_branches {
+            self.script.code.extend(condition.into_iter().chain(block));
+        }
+        self.script.code.extend(last_block);
         Ok(())
     }
 
@@ -347,6 +366,7 @@ impl<'a> Compiler<'a> {
     ) -> ScriptResult<Type> {
         self.script.has_unpredictable_keys |= expression.has_unpredictable_keys();
         self.nested_write_count += usize::from(expression.is_write());
+        self.script.upgrade_hazards.record_expression(expression);
         let mut operand_type = Type::Def;
         let last_instruction = match expression {
             Expression::Constant(instruction) => *instruction,
@@ -616,6 +636,11 @@ impl<'a> Compiler<'a> {
         assignment: &Assignment<'a>,
     ) -> ScriptResult<Type> {
         let (slot, declared) = self.find_local(name)?;
+        if usize::from(slot) < self.first_writable_slot {
+            return Err(create_argument_error(format!(
+                "variable [{name:.100}] is read-only in the lambda of a stream's step"
+            )));
+        }
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::LoadLocal(slot));
         }

@@ -10,6 +10,7 @@ use crate::code::Method;
 use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
 use crate::interpreter::Run;
 use crate::value::{ScriptResult, Value, create_argument_error, create_error};
+use crate::views::{View, ViewPart};
 
 #[cold]
 fn create_modification_error() -> ScriptError {
@@ -54,12 +55,18 @@ impl<'a> Run<'_, 'a> {
                 self.call_method(map, Method::PutAll, [source, Value::Null])?;
                 map
             }
-            (GetKey, &[Value::Entry(entry)]) => self.heap.lists[entry].content[1],
-            (GetValue | SetValue, &[Value::Entry(entry), ..]) => {
-                let [map, key] = [0, 1].map(|index| self.heap.lists[entry].content[index]);
-                match operands.get(1) {
-                    Some(&value) => self.call_method(map, Method::Put, [key, value])?,
-                    None => self.get_element(map, key)?,
+            (GetKey, &[Value::Entry(entry)]) => Value::String(self.heap.get_entry(entry).key),
+            (GetValue | SetValue, &[Value::Entry(index), ..]) => {
+                let entry = self.heap.get_entry(index);
+                let (map, key) = (Value::Map(entry.map), Value::String(entry.key));
+                match (entry.detached_value, operands.get(1)) {
+                    (Some(old_value), Some(&value)) => {
+                        self.heap.entry_table.get_mut().entries[index].detached_value = Some(value);
+                        old_value
+                    }
+                    (Some(value), None) => value,
+                    (None, Some(&value)) => self.call_method(map, Method::Put, [key, value])?,
+                    (None, None) => self.get_element(map, key)?,
                 }
             }
             (_, &[Value::List(list), ref arguments @ ..]) => {
@@ -80,7 +87,7 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<Value<'a>> {
         use Builtin::*;
         let receiver = Value::List(list);
-        let length = self.heap.lists[list].content.len();
+        let length = self.heap.get_elements(list)?.len();
         Ok(match (builtin, arguments) {
             (RemoveIf, &[lambda]) => self.remove_elements(list, |run, element| {
                 run.call_lambda(lambda, &[element])?.expect_boolean()
@@ -93,7 +100,7 @@ impl<'a> Run<'_, 'a> {
             }
             (SetElement, &[index, value]) => {
                 let index = self.resolve_index(list, index, false)?;
-                std::mem::replace(&mut self.modify_list(list)?[index], value)
+                self.replace_element(list, index, value)?
             }
             (Insert, &[index, value]) => {
                 let moved_range = resolve_range(index, Value::Int(length as i32), length)?;
@@ -101,6 +108,22 @@ impl<'a> Run<'_, 'a> {
                     .count_work(moved_range.len() * ELEMENT_WORK_BYTES)?;
                 self.modify_list(list)?.insert(moved_range.start, value);
                 Value::Null
+            }
+            (ForEach | ReplaceAll, &[lambda]) if self.heap.has_version_5() => {
+                let mut index = 0;
+                self.visit_elements(receiver, &mut |run, element| {
+                    let result = run.call_lambda(lambda, &[element])?;
+                    if builtin == ReplaceAll {
+                        run.check_length(list, length)?;
+                        run.replace_element(list, index, result)?;
+                        index += 1;
+                    }
+                    Ok(true)
+                })?;
+                match builtin {
+                    ForEach => receiver,
+                    _ => Value::Null,
+                }
             }
             (Sort | Reverse | ReplaceAll, _) => {
                 let lambda = arguments.first().copied().unwrap_or(Value::Null);
@@ -123,9 +146,9 @@ impl<'a> Run<'_, 'a> {
                 Value::Boolean(true)
             }
             (SubList, &[start, end]) => {
-                let elements =
-                    self.heap.lists[list].content[resolve_range(start, end, length)?].to_vec();
-                self.create_counted_list(elements, Origin::ReadOnly)?
+                let range = resolve_range(start, end, length)?;
+                let origin = self.heap.create_sublist_origin(list, range.start);
+                self.create_counted_list(self.heap.get_elements(list)?[range].to_vec(), origin)?
             }
             (ForEach, &[lambda]) => {
                 self.map_elements(self.read_elements(receiver)?, lambda)?;
@@ -150,8 +173,8 @@ impl<'a> Run<'_, 'a> {
             .collect()
     }
 
-    fn check_length(&self, list: usize, expected_length: usize) -> ScriptResult<()> {
-        match self.heap.lists[list].content.len() == expected_length {
+    pub(super) fn check_length(&self, list: usize, expected_length: usize) -> ScriptResult<()> {
+        match self.heap.get_elements(list)?.len() == expected_length {
             true => Ok(()),
             false => Err(create_modification_error()),
         }
@@ -163,6 +186,21 @@ impl<'a> Run<'_, 'a> {
         list: usize,
         mut is_removed: impl FnMut(&mut Self, Value<'a>) -> ScriptResult<bool>,
     ) -> ScriptResult<Value<'a>> {
+        if let Some(view) = self.heap.find_live_view(list) {
+            let map = view.map as usize;
+            let keys = Vec::from_iter(self.heap.maps[map].content.keys().copied());
+            let (mut keys, mut has_removed) = (keys.into_iter(), false);
+            self.visit_elements(Value::List(list), &mut |run, element| {
+                if let Some(key) = keys.next()
+                    && is_removed(run, element)?
+                {
+                    run.change_entry(Value::Map(map), key, None)?;
+                    has_removed = true;
+                }
+                Ok(true)
+            })?;
+            return Ok(Value::Boolean(has_removed));
+        }
         let elements = self.read_elements(Value::List(list))?;
         let flags = (elements.iter().map(|&element| is_removed(self, element)))
             .collect::<ScriptResult<Vec<_>>>()?;
@@ -174,7 +212,7 @@ impl<'a> Run<'_, 'a> {
             let mut flags = flags.iter();
             elements.retain(|_| flags.next() == Some(&false));
         };
-        if let Origin::View { map, key_list } = self.heap.lists[list].origin {
+        if let Origin::View(View { map, key_list, .. }) = self.heap.lists[list].origin {
             let keys = self.read_elements(Value::List(key_list as usize))?;
             for (key, _) in keys
                 .into_iter()
@@ -238,44 +276,39 @@ impl<'a> Run<'_, 'a> {
             ));
         };
         self.heap.record_whole_use(index, map)?;
-        let entries = self.heap.maps[index].content.iter();
-        let (keys, values): (Vec<_>, Vec<_>) = entries
-            .map(|(&key, &value)| (Value::String(key), value))
-            .unzip();
-        self.heap.count_collection(2 * keys.len())?;
-        let elements = match (builtin, arguments) {
-            (KeySet, _) => keys.clone(),
-            (Values, _) => values,
-            (EntrySet, _) => {
-                let create_entry = |&key| {
-                    self.create_counted_list(vec![map, key], Origin::ReadOnly)?
-                        .expect_list()
-                        .map(Value::Entry)
-                };
-                keys.iter().map(create_entry).collect::<ScriptResult<_>>()?
-            }
+        let has_version_5 = self.heap.has_version_5();
+        (self.heap).count_collection(2 * self.heap.maps[index].content.len())?;
+        match (builtin, arguments) {
+            (KeySet, _) => self.heap.create_view(index, ViewPart::Keys, has_version_5),
+            (Values, _) => self
+                .heap
+                .create_view(index, ViewPart::Values, has_version_5),
+            (EntrySet, _) => self
+                .heap
+                .create_view(index, ViewPart::Entries, has_version_5),
             (ContainsValue, &[value]) => {
+                let values = self.heap.maps[index].content.values().copied().collect();
                 let values = self.heap.create_list(values, Origin::ReadOnly);
-                return self.call_method(values, Method::Contains, [value, Value::Null]);
+                self.call_method(values, Method::Contains, [value, Value::Null])
             }
             (ForEach | ReplaceAll, &[lambda]) => {
-                for (key, value) in keys.into_iter().zip(values) {
+                for (key, mut value) in self.heap.maps[index].content.clone() {
+                    if has_version_5 {
+                        self.heap.count_work(key.len())?;
+                        value = *self.heap.maps[index].content.get(key).unwrap_or(&value);
+                    }
+                    let key = Value::String(key);
                     let result = self.call_lambda(lambda, &[key, value])?;
                     if builtin == ReplaceAll {
                         self.set_element(map, key, result)?;
                     }
                 }
-                return Ok(Value::Null);
+                Ok(match builtin {
+                    ForEach if has_version_5 => map,
+                    _ => Value::Null,
+                })
             }
-            _ => return Err(create_receiver_error(map, builtin)),
-        };
-        let origin = Origin::View {
-            map: index as u32,
-            key_list: self
-                .heap
-                .create_list(keys, Origin::ReadOnly)
-                .expect_list()? as u32,
-        };
-        self.create_counted_list(elements, origin)
+            _ => Err(create_receiver_error(map, builtin)),
+        }
     }
 }

@@ -2,12 +2,14 @@
 
 mod collections;
 mod dates;
+mod lazy_streams;
 pub(crate) mod numbers;
 mod streams;
 mod strings;
 
 use freshdex_core::operation::{ScriptError, ScriptErrorKind};
 
+pub(crate) use self::lazy_streams::StreamStep;
 use crate::builtin::Builtin;
 use crate::code::{Class, Method, Type};
 use crate::heap::{ELEMENT_WORK_BYTES, Origin};
@@ -22,7 +24,7 @@ fn create_receiver_error(receiver: Value<'_>, builtin: Builtin) -> ScriptError {
     )
 }
 
-pub fn is_instance(value: Value<'_>, class: Class) -> bool {
+fn has_class(value: Value<'_>, class: Class) -> bool {
     value.get_type()
         == match class {
             Class::Number => {
@@ -40,6 +42,19 @@ pub fn is_instance(value: Value<'_>, class: Class) -> bool {
 }
 
 impl<'a> Run<'_, 'a> {
+    pub fn is_instance(&self, value: Value<'a>, class: Class) -> ScriptResult<bool> {
+        match (value, class) {
+            (Value::List(list), Class::List) if self.heap.find_live_view(list).is_some() => {
+                // The code does not tell `Collection`, which a view is, from `List`, which it is not.
+                Err(create_argument_error(
+                    "[instanceof] does not support the result of [keySet], [values] or [entrySet]; copy it with [new ArrayList(...)]",
+                ))
+            }
+            (Value::List(list), _) if self.heap.lists[list].origin == Origin::Array => Ok(false),
+            _ => Ok(has_class(value, class)),
+        }
+    }
+
     pub fn invoke_builtin(
         &mut self,
         builtin: Builtin,
@@ -48,7 +63,15 @@ impl<'a> Run<'_, 'a> {
         if !builtin.get_operand_counts().contains(&operands.len()) {
             return Err(create_code_error());
         }
-        match builtin {
+        let argument = operands.get(1).copied().unwrap_or(Value::Null);
+        match (operands.first(), builtin) {
+            (Some(&Value::Stream(stream)), _) => self.invoke_lazy_method(stream, builtin, argument),
+            (Some(&Value::Optional(list)), _) => {
+                self.invoke_optional_method(list, builtin, argument)
+            }
+            (Some(&list @ Value::List(_)), Builtin::Stream) if self.heap.has_version_5() => {
+                self.create_stream(builtin, list, argument, Type::Def)
+            }
             _ if builtin < Builtin::Stream => self.invoke_collection_method(builtin, operands),
             _ if builtin < Builtin::Substring => self.invoke_stream_method(builtin, operands),
             _ if builtin < Builtin::ParseInt => self.invoke_string_method(builtin, operands),
@@ -100,9 +123,9 @@ impl<'a> Run<'_, 'a> {
 
     /// Returns a copy of the elements of `list`, which a lambda therefore cannot change.
     fn read_elements(&self, list: Value<'a>) -> ScriptResult<Vec<Value<'a>>> {
-        let elements = &self.heap.lists[list.expect_list()?].content;
+        let elements = self.heap.get_elements(list.expect_list()?)?;
         self.heap.count_work(elements.len() * ELEMENT_WORK_BYTES)?;
-        Ok(elements.clone())
+        Ok(elements.into_owned())
     }
 
     pub fn create_counted_list(

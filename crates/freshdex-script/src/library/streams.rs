@@ -1,4 +1,6 @@
 //! Streams and optionals. Each step runs at once and yields a list, and an optional is a list of at most one element.
+//!
+//! From semantics version 5 on, this has only the methods of lists and the reductions of [`super::lazy_streams`].
 
 use freshdex_core::operation::ScriptErrorKind;
 

@@ -13,33 +13,49 @@ use crate::interpreter::Run;
 use crate::value::{ScriptResult, Value};
 
 type TextParts<'a> = SmallVec<[Cow<'a, str>; 2]>;
+/// A stack of the values that remain to be formatted, each with its depth.
+type PendingValues<'a> = SmallVec<[(Value<'a>, u32); 2]>;
+
+/// Maps the characters that Java's `equalsIgnoreCase` takes as equal to the same one.
+fn fold_case(character: char) -> Option<char> {
+    let mut uppercase = character.to_uppercase();
+    let simple_uppercase = uppercase.next().filter(|_| uppercase.len() == 0);
+    simple_uppercase.unwrap_or(character).to_lowercase().next()
+}
 
 impl<'a> Run<'_, 'a> {
     /// Returns Java's `String.valueOf` of each of `values`, concatenated.
+    ///
+    /// It does not recurse: before semantics version 5, only the work limit ends a chain of entries.
     pub(crate) fn concatenate_values(&mut self, values: &[Value<'a>]) -> ScriptResult<Value<'a>> {
         let mut parts = TextParts::new();
-        for &value in values {
-            self.append_text(&mut parts, value, 0)?;
+        let mut pending_values =
+            PendingValues::from_iter(values.iter().rev().map(|&value| (value, 0)));
+        while let Some((value, depth)) = pending_values.pop() {
+            if !self.expand_collection(&mut pending_values, value, depth)? {
+                parts.push(value.format_scalar()?);
+            }
         }
         (self.heap).create_string(&SmallVec::<[&str; 2]>::from_iter(
             parts.iter().map(Cow::as_ref),
         ))
     }
 
-    fn append_text(
+    /// Pushes the elements and delimiters of `value`, or returns false if it is no collection.
+    fn expand_collection(
         &mut self,
-        parts: &mut TextParts<'a>,
+        pending_values: &mut PendingValues<'a>,
         value: Value<'a>,
         depth: u32,
-    ) -> ScriptResult<()> {
-        let formats_collections = self.heap.semantics >= SemanticsVersion::V4;
+    ) -> ScriptResult<bool> {
         let (elements, [start, separator, end]) = match value {
-            Value::List(_) if formats_collections => (self.read_elements(value)?, ["[", ", ", "]"]),
-            Value::Map(_) | Value::Source if formats_collections => {
+            _ if self.heap.semantics < SemanticsVersion::V4 => return Ok(false),
+            Value::List(_) => (self.read_elements(value)?, ["[", ", ", "]"]),
+            Value::Map(_) | Value::Source => {
                 let entries = self.invoke_collection_method(Builtin::EntrySet, &[value])?;
                 (self.read_elements(entries)?, ["{", ", ", "}"])
             }
-            Value::Entry(_) if formats_collections => {
+            Value::Entry(_) => {
                 let key = self.invoke_collection_method(Builtin::GetKey, &[value])?;
                 (
                     vec![
@@ -49,18 +65,21 @@ impl<'a> Run<'_, 'a> {
                     ["", "=", ""],
                 )
             }
-            _ => return value.format_scalar().map(|text| parts.push(text)),
+            _ => return Ok(false),
         };
         self.heap.count_element(depth)?;
         self.heap.count_collection(4 * elements.len())?;
-        parts.push(start.into());
-        let element_depth = depth + u32::from(!matches!(value, Value::Entry(_)));
-        for (index, element) in elements.into_iter().enumerate() {
-            parts.extend((index > 0).then_some(separator.into()));
-            self.append_text(parts, element, element_depth)?;
+        let adds_level = match (value, elements.last()) {
+            (Value::Entry(_), Some(Value::Entry(_))) => self.heap.has_version_5(),
+            _ => !matches!(value, Value::Entry(_)),
+        };
+        pending_values.push((Value::String(end), depth));
+        for (index, element) in elements.into_iter().enumerate().rev() {
+            pending_values.push((element, depth + u32::from(adds_level)));
+            pending_values.extend((index > 0).then_some((Value::String(separator), depth)));
         }
-        parts.push(end.into());
-        Ok(())
+        pending_values.push((Value::String(start), depth));
+        Ok(true)
     }
 
     pub(super) fn invoke_string_method(
@@ -89,7 +108,8 @@ impl<'a> Run<'_, 'a> {
                     .get(2)
                     .copied()
                     .unwrap_or(Value::Int(units.len() as i32));
-                String::from_utf16_lossy(&units[resolve_range(operands[1], end, units.len())?])
+                let range = resolve_range(operands[1], end, units.len())?;
+                return self.heap.create_utf16_string(&units[range]);
             }
             ToLowerCase => text.to_lowercase(),
             ToUpperCase => text.to_uppercase(),
@@ -99,6 +119,11 @@ impl<'a> Run<'_, 'a> {
                 self.heap
                     .count_work(text.matches(pattern).count() * replacement.len())?;
                 text.replace(pattern, replacement)
+            }
+            EqualsIgnoreCase if self.heap.has_version_5() && operands[1] != Value::Null => {
+                let [left, right] =
+                    [text, read_argument(1)?].map(|text| text.chars().map(fold_case));
+                return Ok(Value::Boolean(left.eq(right)));
             }
             EqualsIgnoreCase => {
                 return Ok(Value::Boolean(
@@ -115,7 +140,11 @@ impl<'a> Run<'_, 'a> {
                         text.split(token).map(Value::String).collect()
                     }
                 };
-                return self.create_counted_list(parts, Origin::Script);
+                let origin = match self.heap.has_version_5() {
+                    true => Origin::Array,
+                    false => Origin::Script,
+                };
+                return self.create_counted_list(parts, origin);
             }
             _ => {
                 let add_unit =

@@ -228,7 +228,15 @@ impl<'run, 'a> Run<'run, 'a> {
     /// Returns the value of the script, which has ended.
     pub(super) fn take_result(&mut self) -> ScriptResult<Value<'a>> {
         let value = self.stack.pop().unwrap_or(Value::Null);
-        self.resolve_field(value)
+        match value {
+            // The caller reads the content, which can be outdated in a view.
+            Value::List(list)
+                if let Origin::View(_) | Origin::SubList { .. } = self.heap.lists[list].origin =>
+            {
+                self.invoke_builtin(Builtin::CopyList, &[value])
+            }
+            _ => self.resolve_field(value),
+        }
     }
 
     /// Returns whether the result of `instruction` on `operands` depends on the current row.
@@ -442,9 +450,11 @@ impl<'run, 'a> Run<'run, 'a> {
             Value::Field(field_id) => field_id,
             _ => self.get_reader().open_field(field.expect_string()?)?,
         };
-        let components = self.heap.lists[query.expect_list()?].content.iter();
-        let query = (components.map(|component| Ok(component.expect_double()? as f32)))
-            .collect::<ScriptResult<Vec<_>>>()?;
+        let components = self.heap.get_elements(query.expect_list()?)?;
+        let query = (components
+            .iter()
+            .map(|component| Ok(component.expect_double()? as f32)))
+        .collect::<ScriptResult<Vec<_>>>()?;
         self.heap
             .count_work(query.len() * (ELEMENT_WORK_BYTES + row_ids.len()))?;
         let reader = self.get_reader();
