@@ -1,6 +1,7 @@
 //! Validates a JSON document or patch against a schema and encodes its members, in one pass.
 //!
-//! Invariant: [`crate::value::extract_field_values`] accepts every member that [`read_versioned_document`] encodes.
+//! Invariant: [`crate::value::extract_field_values`] accepts every member that [`read_versioned_document`] encodes,
+//! apart from the dotted keys of objects whose fields are all pending.
 //! A dotted key that is a path (`"size.width"`) is stored in its nested form. Each field therefore
 //! has one location in the source, and a patch in either spelling replaces the old value.
 
@@ -18,7 +19,10 @@ use crate::json::{
 use crate::mapping::{METADATA_FIELDS, RESERVED_SOURCE_NAME};
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
-use crate::value::{create_dotted_key_error, extract_charged_values};
+use crate::value::{
+    check_pending_dotted_key, check_with_pending_dotted_keys, create_dotted_key_error,
+    extract_charged_values,
+};
 pub use crate::value_budget::MAX_DOCUMENT_BYTES;
 use crate::value_budget::ValueBudget;
 use crate::{Error, ErrorKind, Result, Schema};
@@ -256,9 +260,12 @@ fn read_members(
             )));
         }
         let Some(member_id) = schema.find_member(&name) else {
-            check_unmapped_name(schema, &name)?;
+            check_unmapped_name(schema, semantics, &name)?;
             read_source_value(reader, |value| {
                 check_unmapped_values(&name, value)?;
+                if schema.pending_mapping.is_some() && semantics >= SemanticsVersion::V5 {
+                    check_pending_dotted_key(schema, &name, value)?;
+                }
                 encoder.push_member(MemberName::Unmapped(&name), value);
                 Ok(())
             })?;
@@ -277,14 +284,31 @@ fn read_members(
         }
         *word |= bit;
         let push_value = |value: SourceValue<'_>| {
-            let has_unmapped_part = extract_charged_values(
+            let old_budget = budget;
+            let has_unmapped_part = match extract_charged_values(
                 schema,
                 member_id,
                 value,
                 semantics,
                 &mut budget,
                 |_, _| {},
-            )?;
+            ) {
+                Err(error)
+                    if error.kind == ErrorKind::DottedKey
+                        && schema.pending_mapping.is_some()
+                        && semantics >= SemanticsVersion::V5 =>
+                {
+                    budget = old_budget;
+                    check_with_pending_dotted_keys(
+                        schema,
+                        member_id,
+                        value,
+                        semantics,
+                        &mut budget,
+                    )?
+                }
+                result => result?,
+            };
             if has_unmapped_part {
                 check_unmapped_values(&name, value)?;
             }
@@ -334,12 +358,12 @@ fn is_vector_member(schema: &Schema, member_id: MemberId) -> bool {
     })
 }
 
-fn check_unmapped_name(schema: &Schema, name: &str) -> Result<()> {
+fn check_unmapped_name(schema: &Schema, semantics: SemanticsVersion, name: &str) -> Result<()> {
     let parent_id = name
         .split_once('.')
         .and_then(|(parent, _)| schema.find_member(parent));
-    if parent_id.is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty())
-    {
+    let parent = parent_id.map(|member_id| &schema.members[usize::from(member_id)]);
+    if parent.is_some_and(|member| schema.list_path_inputs(member, semantics).next().is_some()) {
         return Err(create_dotted_key_error(name));
     }
     check_member_name(name)

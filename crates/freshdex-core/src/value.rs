@@ -16,7 +16,8 @@ use smallvec::SmallVec;
 
 use self::nested::ChildExtractor;
 use self::options::emit_values;
-pub use self::pending::check_pending_values;
+pub(crate) use self::pending::{check_pending_dotted_key, check_with_pending_dotted_keys};
+pub use self::pending::{check_pending_values, list_value_errors};
 use crate::date::{Rounding, parse_date};
 use crate::geo::GeoPoint;
 use crate::json::{JsonValue, decode_text, write_float, write_integer, write_string};

@@ -71,10 +71,7 @@ impl ValueBudget {
     pub(crate) fn charge_children(&mut self, child_count: usize, limit: u32) -> Result<()> {
         self.child_count = self.child_count.saturating_add(child_count as u32);
         if self.child_count > limit && self.limit_bytes != usize::MAX {
-            return Err(Error::invalid_request(format!(
-                "The number of nested documents has exceeded the allowed limit of [{limit}]. This limit can be set by \
-                 changing the [index.mapping.nested_objects.limit] index level setting."
-            )));
+            return Err(create_child_limit_error(limit));
         }
         Ok(())
     }
@@ -112,6 +109,14 @@ impl ValueBudget {
         }
         Ok(result?.0)
     }
+}
+
+#[cold]
+pub fn create_child_limit_error(limit: u32) -> Error {
+    Error::invalid_request(format!(
+        "The number of nested documents has exceeded the allowed limit of [{limit}]. This limit can be set by \
+         changing the [index.mapping.nested_objects.limit] index level setting."
+    ))
 }
 
 #[cold]

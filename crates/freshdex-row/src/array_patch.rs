@@ -48,7 +48,7 @@ pub fn patch_arrays<'a>(
     for (name, value) in patch {
         if let (&MemberName::Mapped(member_id), Some(&stored)) = (name, members.get(name)) {
             let path = &evaluator.schema.members[usize::from(member_id)].name;
-            patcher.objects = MappedObjects::new(evaluator.schema, member_id, added_paths);
+            patcher.objects = evaluator.list_path_objects(member_id, added_paths);
             let mut node = evaluator.parse_value(*value)?;
             patcher.rewrite_patch(&mut node, &evaluator.parse_value(stored)?, path)?;
             *value = node.to_value(evaluator.arena);

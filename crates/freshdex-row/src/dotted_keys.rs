@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use bumpalo::Bump;
+use freshdex_core::Result;
 use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
-use freshdex_core::schema::MemberId;
+use freshdex_core::schema::{FieldInput, Member, MemberId};
 use freshdex_core::value::is_object;
-use freshdex_core::{Result, Schema};
 
 use crate::array_patch::{is_array, rewrite_elements};
 use crate::evaluator::{Evaluator, MemberMap, find_mapped_member};
@@ -23,16 +23,19 @@ use crate::source::SourceMember;
 pub struct MappedObjects<'a>(BTreeMap<&'a str, Self>);
 
 impl<'s> MappedObjects<'s> {
-    /// Returns the objects within a member that have a field, or whose path is in `added_paths`.
-    pub fn new(schema: &'s Schema, member_id: MemberId, added_paths: &[&'s str]) -> Self {
+    /// Returns the objects within `member` that have one of `inputs`, or whose path is in `added_paths`.
+    fn new(
+        member: &Member,
+        inputs: impl Iterator<Item = &'s FieldInput>,
+        added_paths: &[&'s str],
+    ) -> Self {
         let mut root = Self::default();
-        let member = &schema.members[usize::from(member_id)];
         for mut keys in added_paths.iter().map(|path| path.split('.')) {
             if keys.next() == Some(&member.name) {
                 keys.fold(&mut root, |objects, key| objects.0.entry(key).or_default());
             }
         }
-        for input in &member.inputs {
+        for input in inputs {
             let mut objects = &mut root;
             for key in &input.path[..input.path.len().saturating_sub(1)] {
                 objects = objects.0.entry(key).or_default();
@@ -210,16 +213,25 @@ fn remove_nested_values<'a>(
 }
 
 impl<'a> Evaluator<'a> {
-    /// Returns whether a member is, or has outside of arrays, a dotted key of a mapped object.
-    pub fn has_dotted_key(&self, member: SourceMember<'a>) -> Result<bool> {
-        self.has_key_of_objects(member, &[])
+    /// Returns the objects within a member into which dotted keys move. `added_paths` count as objects with a field.
+    pub(crate) fn list_path_objects<'s>(
+        &self,
+        member_id: MemberId,
+        added_paths: &[&'s str],
+    ) -> MappedObjects<'s>
+    where
+        'a: 's,
+    {
+        let member = &self.schema.members[usize::from(member_id)];
+        MappedObjects::new(
+            member,
+            self.schema.list_path_inputs(member, self.semantics),
+            added_paths,
+        )
     }
 
-    fn has_key_of_objects(
-        &self,
-        (name, value): SourceMember<'a>,
-        added_paths: &[&'a str],
-    ) -> Result<bool> {
+    /// Returns whether a member is, or has outside of arrays, a dotted key of an object with a live or pending field.
+    pub fn has_dotted_key(&self, (name, value): SourceMember<'a>) -> Result<bool> {
         let schema = self.schema;
         let MemberName::Mapped(member_id) = name else {
             return Ok(matches!(
@@ -227,7 +239,18 @@ impl<'a> Evaluator<'a> {
                 Some((_, Some(_)))
             ));
         };
-        let objects = MappedObjects::new(schema, member_id, added_paths);
+        let member = &schema.members[usize::from(member_id)];
+        self.has_key_of_objects(
+            value,
+            &MappedObjects::new(member, member.inputs.iter(), &[]),
+        )
+    }
+
+    fn has_key_of_objects(
+        &self,
+        value: SourceValue<'a>,
+        objects: &MappedObjects<'_>,
+    ) -> Result<bool> {
         if objects.0.is_empty() || !is_object(value) {
             return Ok(false);
         }
@@ -277,13 +300,15 @@ impl<'a> Evaluator<'a> {
         added_paths: &[&'a str],
         edit: impl Fn(MemberId, &MappedObjects<'_>, &mut NodeMembers<'a>) -> Result<bool>,
     ) -> Result<bool> {
-        let schema = self.schema;
         let mut names_by_member = BTreeMap::<_, Vec<_>>::new();
         for (&name, &value) in members.iter() {
             match (name, self.find_parent_member(name, added_paths)) {
                 (_, Some(member_id)) => names_by_member.entry(member_id).or_default().push(name),
                 (MemberName::Mapped(member_id), _)
-                    if self.has_key_of_objects((name, value), added_paths)? =>
+                    if self.has_key_of_objects(
+                        value,
+                        &self.list_path_objects(member_id, added_paths),
+                    )? =>
                 {
                     names_by_member.entry(member_id).or_default();
                 }
@@ -297,7 +322,7 @@ impl<'a> Evaluator<'a> {
             let objects = MappedObjects(
                 [(
                     self.get_member_key(parent),
-                    MappedObjects::new(schema, member_id, added_paths),
+                    self.list_path_objects(member_id, added_paths),
                 )]
                 .into(),
             );
@@ -334,7 +359,8 @@ impl<'a> Evaluator<'a> {
         let (parent, _) = key.split_once('.')?;
         match added_paths.binary_search(&parent) {
             Ok(_) => self.schema.find_member(parent),
-            Err(_) => Some(find_mapped_member(self.schema, name)?.0),
+            Err(_) => Some(find_mapped_member(self.schema, name)?.0)
+                .filter(|_| self.schema.has_field_below(parent, self.semantics)),
         }
     }
 

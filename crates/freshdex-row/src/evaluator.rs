@@ -50,7 +50,7 @@ impl<'a> Evaluator<'a> {
         match name {
             MemberName::Unmapped(key) if self.semantics >= SemanticsVersion::V4 => (key
                 .split_once('.'))
-            .is_some_and(|(parent, _)| self.schema.nests_dotted_keys(parent)),
+            .is_some_and(|(parent, _)| self.schema.nests_dotted_keys(parent, self.semantics)),
             _ => matches!(find_mapped_member(self.schema, name), Some((_, Some(_)))),
         }
     }

@@ -79,7 +79,7 @@ impl<'a> Evaluator<'a> {
             .filter_map(|path| self.schema.objects.get_key_value(path.get_scalar_text()?))
             .map(|(path, _)| path.as_str());
         Ok(paths
-            .filter(|path| !self.schema.has_field_below(path))
+            .filter(|path| !self.schema.has_field_below(path, self.semantics))
             .sorted()
             .collect())
     }

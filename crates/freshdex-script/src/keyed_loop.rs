@@ -3,6 +3,8 @@
 //! Invariant: if a script has a [`KeyedLoop`], a run in which the array has only the elements with that key, and those
 //! only the members that the loop reads, makes the same changes as a run on the whole array.
 
+use freshdex_core::Schema;
+use freshdex_core::operation::SemanticsVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::code::{BinaryOperator, Instruction, Method, ScriptCall};
@@ -29,6 +31,17 @@ impl<'a> ScriptCall<'a> {
         match postcard::take_from_bytes(self.code) {
             Ok((Instruction::KeyedLoop(encoded), _)) => postcard::from_bytes(encoded).ok(),
             _ => None,
+        }
+    }
+
+    /// Makes shards run the script on the whole array if `semantics` could lose its patch of a child.
+    pub fn avoid_unsafe_keyed_loop(&mut self, schema: &Schema, semantics: SemanticsVersion) {
+        if semantics < SemanticsVersion::V5
+            && (self.find_keyed_loop())
+                .is_some_and(|keyed_loop| schema.endangers_child_patches(keyed_loop.member_name))
+            && let Ok((Instruction::KeyedLoop(_), remainder)) = postcard::take_from_bytes(self.code)
+        {
+            self.code = remainder;
         }
     }
 }

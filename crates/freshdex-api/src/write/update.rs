@@ -221,10 +221,11 @@ fn encode_script(
     if options.form == UpdateForm::Mapped && script.may_add_field(schema, item.semantics) {
         return Err(create_prediction_error());
     }
-    let call = ScriptCall {
+    let mut call = ScriptCall {
         runs_on_upsert: options.is_upsert_scripted,
         ..script.create_call(item.now_millis)
     };
+    call.avoid_unsafe_keyed_loop(schema, item.semantics);
     Ok((call.encode_call(), Some(script.script)))
 }
 

@@ -76,8 +76,10 @@ impl<'a> Nesting<'a> {
         let is_nested = match self.semantics >= SemanticsVersion::V4 {
             _ if name.contains('.') => false,
             // No object can have a longer path, and the limit bounds the recursion.
-            true if check_path_length(&path).is_ok() => self.schema.nests_dotted_keys(&path),
-            _ => self.schema.has_field_below(&path),
+            true if check_path_length(&path).is_ok() => {
+                self.schema.nests_dotted_keys(&path, self.semantics)
+            }
+            _ => self.schema.has_field_below(&path, self.semantics),
         };
         is_nested.then(|| path + ".")
     }
@@ -95,7 +97,7 @@ impl<'a> Nesting<'a> {
             SourceValue::Json(json)
                 if json.starts_with(['{', '['])
                     && json.contains('.')
-                    && self.schema.nests_dotted_keys(name) =>
+                    && self.schema.nests_dotted_keys(name, self.semantics) =>
             {
                 self.check_keys("", name, &JsonValue::parse_text(json)?)
             }

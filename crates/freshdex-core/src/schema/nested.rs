@@ -3,9 +3,11 @@
 //! A leaf below a nested object is an ordinary field with the values of all children. Its hidden fields directly follow
 //! it, and those of a nested object follow each other. A nested object is named by the id of its [`ChildRole::Count`].
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Field, Schema};
+use super::{Field, FieldInput, MemberId, Schema};
 use crate::FieldId;
 
 /// The default of `index.mapping.nested_objects.limit`.
@@ -138,6 +140,43 @@ impl Schema {
     pub fn find_nested_object(&self, path: &str) -> Option<FieldId> {
         self.objects.get(path)?.nested?;
         self.find_field(&[path, COUNT_SUFFIX].concat())
+    }
+
+    /// Iterates over the member, the input and the limit of each [`ChildRole::Count`].
+    pub fn list_child_counts(&self) -> impl Iterator<Item = (MemberId, &FieldInput, u32)> {
+        let inputs = (0..)
+            .zip(&self.members)
+            .flat_map(|(id, member)| member.inputs.iter().map(move |input| (id, input)));
+        inputs.filter_map(|(member_id, input)| {
+            match self.get_field(input.field_id).get_child_role()? {
+                ChildRole::Count { limit } => Some((member_id, input, limit)),
+                _ => None,
+            }
+        })
+    }
+
+    /// Returns whether a field is a leaf with hidden fields, or a hidden field.
+    pub fn describes_children(&self, field_id: FieldId) -> bool {
+        self.has_child_values(field_id) || self.get_field(field_id).get_child_role().is_some()
+    }
+
+    /// Returns whether the patch of one child of the nested member `name` can be lost before semantics version 5: a
+    /// field of that member also takes values from another one, or is pending.
+    pub fn endangers_child_patches(&self, name: &str) -> bool {
+        let Some(member) = self
+            .find_member(name)
+            .map(|id| &self.members[usize::from(id)])
+        else {
+            return false;
+        };
+        let field_ids = BTreeSet::from_iter(member.inputs.iter().map(|input| input.field_id));
+        let mut other_inputs = (self.members.iter().filter(|other| other.name != name))
+            .flat_map(|other| &other.inputs);
+        member
+            .inputs
+            .iter()
+            .any(|input| self.is_pending_input(input))
+            || other_inputs.any(|input| field_ids.contains(&input.field_id))
     }
 
     /// Returns the path of the nested object `object_id`.

@@ -7,15 +7,23 @@ use super::{
     FieldValue, ValueSink, extract_json_values, extract_member_values, visit_leaves,
     write_source_json,
 };
-use crate::json::{JsonValue, decode_text};
+use crate::json::{JsonValue, decode_text, write_string};
 use crate::operation::{SemanticsVersion, SourceValue};
-use crate::schema::{Member, MemberId};
+use crate::schema::{FieldInput, Member, MemberId};
 use crate::value_budget::ValueBudget;
 use crate::{Error, FieldId, Result, Schema};
 
 /// Names the field of `error` as the mapping does.
 fn describe_pending_error(error: &Error) -> String {
     error.message.replacen("field [.", "field [", 1)
+}
+
+fn create_write_error(error: Error) -> Error {
+    let reason = describe_pending_error(&error);
+    Error::new(
+        error.kind,
+        format!("{reason}, under the mapping of the running rebuild"),
+    )
 }
 
 /// Like [`super::extract_charged_values`]. Only the live fields decide whether a part is unmapped.
@@ -42,14 +50,49 @@ pub(super) fn extract_with_pending_fields<'a>(
         )
     };
     let has_unmapped_part = extract_inputs(live_inputs)?;
-    extract_inputs(pending_inputs).map_err(|error| {
-        let reason = describe_pending_error(&error);
-        Error::new(
-            error.kind,
-            format!("{reason}, under the mapping of the running rebuild"),
-        )
-    })?;
+    extract_inputs(pending_inputs).map_err(create_write_error)?;
     Ok(has_unmapped_part)
+}
+
+/// Validates a new value of a member in which only the pending fields follow dotted keys. Returns whether it may have a
+/// part that no live field takes.
+#[cold]
+pub(crate) fn check_with_pending_dotted_keys(
+    schema: &Schema,
+    member_id: MemberId,
+    value: SourceValue<'_>,
+    semantics: SemanticsVersion,
+    budget: &mut ValueBudget,
+) -> Result<bool> {
+    let mut member = schema.members[usize::from(member_id)].clone();
+    member
+        .inputs
+        .retain(|input| !schema.is_pending_input(input));
+    let has_unmapped_part =
+        extract_member_values(schema, &member, value, semantics, budget, |_, _| {})?;
+    check_pending_values(schema, member_id, value).map_err(create_write_error)?;
+    Ok(has_unmapped_part)
+}
+
+/// Fails if the unmapped top-level `key` is dotted, and a pending field refuses its `value`.
+#[cold]
+pub(crate) fn check_pending_dotted_key(
+    schema: &Schema,
+    key: &str,
+    value: SourceValue<'_>,
+) -> Result<()> {
+    let Some((member_id, child)) = (key.split_once('.'))
+        .and_then(|(parent, child)| Some((schema.find_member(parent)?, child)))
+    else {
+        return Ok(());
+    };
+    let mut json = b"{".to_vec();
+    write_string(&mut json, child);
+    json.push(b':');
+    write_source_json(&mut json, value);
+    json.push(b'}');
+    check_pending_values(schema, member_id, SourceValue::Json(decode_text(&json)?))
+        .map_err(create_write_error)
 }
 
 /// Fails if a pending field refuses a value of a stored member, of which [`super::extract_fitting_values`] would skip it.
@@ -58,35 +101,46 @@ pub fn check_pending_values(
     member_id: MemberId,
     value: SourceValue<'_>,
 ) -> Result<()> {
+    let errors = list_value_errors(schema, member_id, value, 1, |input| {
+        schema.is_pending_input(input)
+    })?;
+    (errors.first()).map_or(Ok(()), |error| {
+        Err(Error::new(error.kind, describe_pending_error(error)))
+    })
+}
+
+/// Returns the first `max_count` errors with which the selected inputs of a stored member refuse its values.
+pub fn list_value_errors(
+    schema: &Schema,
+    member_id: MemberId,
+    value: SourceValue<'_>,
+    max_count: usize,
+    is_selected: impl Fn(&FieldInput) -> bool,
+) -> Result<Vec<Error>> {
     let inputs = &schema.members[usize::from(member_id)].inputs;
-    if !inputs.iter().any(|input| schema.is_pending_input(input)) {
-        return Ok(());
+    let mut errors = Vec::new();
+    if !inputs.iter().any(&is_selected) {
+        return Ok(errors);
     }
     let mut json = Vec::new();
     write_source_json(&mut json, value);
     let root = JsonValue::parse_text(decode_text(&json)?)?;
     let semantics = SemanticsVersion::V4;
     let mut budget = ValueBudget::new(semantics);
-    let mut result = Ok(false);
-    for input in inputs.iter().filter(|input| schema.is_pending_input(input)) {
+    for input in inputs.iter().filter(|input| is_selected(input)) {
         let kind = schema.get_field(input.field_id).kind;
         visit_leaves(&root, &input.path, kind, &mut |leaf| {
             let sink = &mut ValueSink {
                 budget: &mut budget,
                 push_value: &mut |_, _| {},
             };
-            if result.is_ok() {
-                result = extract_json_values(
-                    schema,
-                    "",
-                    &[input],
-                    input.path.len(),
-                    leaf,
-                    semantics,
-                    sink,
+            if errors.len() < max_count {
+                let depth = input.path.len();
+                errors.extend(
+                    extract_json_values(schema, "", &[input], depth, leaf, semantics, sink).err(),
                 );
             }
         });
     }
-    (result.map(drop)).map_err(|error| Error::new(error.kind, describe_pending_error(&error)))
+    Ok(errors)
 }

@@ -37,8 +37,10 @@ impl<'a> Heap<'a> {
 
     /// Returns whether a write stores `key` of the object at `parent_path` in its nested form.
     pub fn is_path_key(&self, parent_path: &str, key: &str) -> bool {
-        (key.split_once('.'))
-            .is_some_and(|(name, _)| self.schema.nests_dotted_keys(&join_path(parent_path, name)))
+        (key.split_once('.')).is_some_and(|(name, _)| {
+            self.schema
+                .nests_dotted_keys(&join_path(parent_path, name), self.semantics)
+        })
     }
 
     /// Returns the path of `key` in the object at `parent_path`, if paths continue through it.
@@ -48,7 +50,10 @@ impl<'a> Heap<'a> {
             "" => key,
             _ => self.arena.alloc_str(&join_path(parent_path, key)),
         };
-        Ok(self.schema.nests_dotted_keys(path).then_some(path))
+        Ok(self
+            .schema
+            .nests_dotted_keys(path, self.semantics)
+            .then_some(path))
     }
 
     /// Gives the maps within the stored `value` at `path` their paths.

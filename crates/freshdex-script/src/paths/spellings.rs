@@ -100,7 +100,7 @@ impl<'a> Run<'_, 'a> {
             self.heap.count_work(path.len())?;
             let is_object =
                 self.schema.objects.contains_key(path) || matches!(value, Value::Map(_));
-            if is_object && self.schema.nests_dotted_keys(path) {
+            if is_object && self.schema.nests_dotted_keys(path, self.heap.semantics) {
                 for map in self.heap.list_maps(value)? {
                     let child = Object { map, path };
                     self.visit_assignments(

@@ -210,6 +210,10 @@ pub struct Layout {
     pub delta_family: FamilyId,
     /// The nested objects that are whole members, each with the attribute of its [`ChildRole::Patches`].
     pub patched_members: Vec<(MemberId, AttributeId)>,
+    /// The member and the [`ChildRole::Count`] of each nested object.
+    pub child_counts: Vec<(MemberId, AttributeId)>,
+    /// The lowest limit of those counts.
+    pub child_limit: u32,
     /// An upper bound of the JSON text of a row without a delta.
     pub max_small_source_bytes: usize,
     pub rebuild: rebuild::RebuildLayout,
@@ -567,6 +571,12 @@ impl Layout {
 
     /// Sets what depends on the schema's current version, and not on where anything is stored.
     fn connect_members(&mut self, schema: &Schema) {
+        self.child_limit = u32::MAX;
+        for (member_id, input, limit) in schema.list_child_counts() {
+            self.child_counts
+                .push((member_id, self.get_attribute_id(input.field_id)));
+            self.child_limit = self.child_limit.min(limit);
+        }
         for (member_index, member) in schema.members.iter().enumerate() {
             let all_fields = member.inputs.iter().map(|input| input.field_id).unique();
             let fields: Vec<_> = all_fields.filter(|&id| self.has_target(id)).collect();

@@ -15,6 +15,8 @@ pub struct RebuildLayout {
     pub has_started: bool,
     /// Whether one has completed. It has then repaired every row.
     pub has_completed: bool,
+    /// Whether the last one has.
+    pub is_last_completed: bool,
     pub pending_fields: Vec<FieldId>,
     pub retired_fields: Vec<FieldId>,
     /// The pending indexes with two fields. A row can need an entry without a value in the pending one.
@@ -96,6 +98,9 @@ impl Layout {
                 .iter()
                 .any(|change| change.replacement.is_some()),
             has_completed: schema.has_replacement_after(0),
+            is_last_completed: (schema.changes.iter().rev())
+                .find_map(|change| change.replacement.as_ref())
+                .is_some_and(|replacement| replacement.analysis.is_some()),
             pending_fields: list_fields(FieldStage::Pending),
             retired_fields: list_fields(FieldStage::Retired),
             pending_indexes: Vec::new(),

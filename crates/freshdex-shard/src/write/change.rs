@@ -39,7 +39,8 @@ pub enum Outcome {
     Changed,
     Noop,
     TooLarge,
-    /// A dotted key of the patch may meet a stored array, which only [`RowChange::evaluate_upgrade`] handles.
+    /// Only [`RowChange::evaluate_upgrade`] handles the patch: one of its dotted keys may meet a stored array, or it
+    /// [needs the whole row](StoredRow::needs_whole_row).
     MeetsArray,
 }
 
@@ -66,6 +67,8 @@ pub struct RowChange<'a> {
     pub needs_repair: bool,
     /// Whether a member has a value that its fields refuse in a new document, such as a dotted key.
     has_invalid_value: bool,
+    /// Whether the live fields keep their values, so that a mirror field reproduces only what it has already.
+    pub keeps_live_fields: bool,
     /// If it is exceeded, `values` is incomplete and the change must be dropped.
     pub value_budget: ValueBudget,
 }
@@ -87,6 +90,7 @@ impl<'a> RowChange<'a> {
             has_all_unmapped: false,
             needs_repair: false,
             has_invalid_value: false,
+            keeps_live_fields: false,
             value_budget: ValueBudget::UNLIMITED,
         }
     }
@@ -116,7 +120,7 @@ impl<'a> RowChange<'a> {
             self.fields
                 .extend(field_ids.filter(|&id| !(keeps_text && layout.is_in_text_group(id))));
             if keeps_text {
-                self.add_delta_text_fields(row, row_id)?;
+                self.add_delta_text_fields(row, row_id, members)?;
             }
         }
         let has_dotted_key = self.has_dotted_key(row, members)?;
@@ -152,13 +156,28 @@ impl<'a> RowChange<'a> {
 
     /// Lists the text fields whose entries have values from outside the text group: the delta, or dotted keys.
     #[inline]
-    fn add_delta_text_fields(&mut self, row: &StoredRow<'a, '_>, row_id: RowId) -> Result<()> {
+    fn add_delta_text_fields(
+        &mut self,
+        row: &StoredRow<'a, '_>,
+        row_id: RowId,
+        members: &[SourceMember<'a>],
+    ) -> Result<()> {
         let layout = row.context.layout;
         let (header, delta_members) =
             DeltaHeader::split_payload(row.read_payload(layout.delta_family)?)?;
         let field_count = self.fields.len();
         if header.source_size == SourceSize::HasDottedKeys {
             self.fields.extend(row.view.list_possible_fields(row_id));
+            // A rebuild can have moved a member into the text group without indexing it.
+            for (name, _) in members
+                .iter()
+                .filter(|_| self.semantics >= SemanticsVersion::V5)
+            {
+                if let &MemberName::Mapped(member_id) = name {
+                    self.fields
+                        .extend_from_slice(&layout.get_member(member_id).fields);
+                }
+            }
         }
         for member in MemberDecoder::new(delta_members) {
             if let (MemberName::Mapped(member_id), _) = member? {
@@ -208,10 +227,30 @@ impl<'a> RowChange<'a> {
                 .binary_search_by(|member| layout.compare_members(member.0, name))
                 .is_ok();
             if !is_named && let Some(value) = row.read_member(name)? {
+                let first_index = self.values.len();
                 self.add_values(row, member_id, value)?;
+                // The stored value lacks its child patches, so the values of its other fields may be outdated.
+                if self.semantics >= SemanticsVersion::V5 {
+                    let field_ids = std::mem::take(&mut self.fields);
+                    self.retain_last_values(first_index, |id| field_ids.binary_search(&id).is_ok());
+                    self.fields = field_ids;
+                }
             }
         }
         self.finish_values(row)
+    }
+
+    /// Keeps those of the values from `first_index` on whose field passes `is_kept`. They are all of one member.
+    pub fn retain_last_values(&mut self, first_index: usize, is_kept: impl Fn(FieldId) -> bool) {
+        let mut kept_count = first_index;
+        for index in first_index..self.values.len() {
+            if is_kept(self.values[index].0) {
+                self.values.swap(kept_count, index);
+                kept_count += 1;
+            }
+        }
+        self.values.truncate(kept_count);
+        self.value_members.truncate(kept_count);
     }
 
     /// Gives a stored family the payload that `write_payload` appends.
@@ -254,7 +293,9 @@ impl<'a> RowChange<'a> {
                     field_ids
                         .filter(|&id| !layout.is_in_text_group(id))
                         .for_each(|id| self.fields.push(id));
-                    is_mirrored = self.add_values(row, member_id, value)?;
+                    is_mirrored = self.add_values(row, member_id, value)?
+                        && (!self.keeps_live_fields
+                            || row.read_ungrouped_member(name)? == Some(value));
                 }
                 updates.push((name, (!is_mirrored).then_some(value)));
             }

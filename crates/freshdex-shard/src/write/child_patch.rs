@@ -93,7 +93,10 @@ impl<'a> Projection<'a> {
             .patched_members
             .iter()
             .find(|member| member.0 == member_id)?;
-        let object_id = inputs.first()?.field_id;
+        // A pending field precedes the count if the object has become nested during a rebuild, which then fails.
+        let object_id = schema
+            .find_nested_object(keyed_loop.member_name)
+            .filter(|&id| inputs[0].field_id == id)?;
         let count = row
             .view
             .get_attribute(layout.get_attribute_id(object_id))
@@ -372,8 +375,10 @@ impl ShardWriter {
             if change.is_large {
                 change.record_large_members(&row, value.map(|value| (name, value)).as_slice())?;
             }
-            let object_id =
-                context.definition.schema.members[usize::from(member_id)].inputs[0].field_id;
+            let schema = &context.definition.schema;
+            let object_id = (schema
+                .find_nested_object(&schema.members[usize::from(member_id)].name))
+            .expect("a member with child patches is nested");
             change.fields = [get_links_id(object_id)][..].into();
             written_bytes += self.commit_maintenance(context.layout, row_id, &change);
         }

@@ -194,7 +194,9 @@ fn list_input_members<'a>(
         let value = row.read_member(MemberName::Mapped(member_id))?;
         members.extend(value.map(|value| (member_id, value)));
     }
-    if row.keeps_dotted_keys()? {
+    let takes_dotted_keys = row.context.semantics < SemanticsVersion::V5
+        || !row.context.definition.schema.describes_children(field_id);
+    if takes_dotted_keys && row.keeps_dotted_keys()? {
         for &(name, value) in row.read_group(UNMAPPED_FAMILY)?.members {
             if let Some((member_id, Some(child))) =
                 find_mapped_member(&row.context.definition.schema, name)

@@ -210,6 +210,10 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         })
     }
 
+    pub fn get_stored_row(&self) -> &StoredRow<'a, 'view> {
+        self.row
+    }
+
     /// Evaluates the next patch, which changes this value only if the outcome is [`Outcome::Changed`].
     pub fn evaluate_patch(
         &mut self,

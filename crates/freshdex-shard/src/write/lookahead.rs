@@ -76,6 +76,9 @@ impl<'a> Lookahead<'a> {
     where
         'a: 'change,
     {
+        if stored_row.needs_whole_row(first.members)? {
+            return Ok(Outcome::MeetsArray);
+        }
         self.decode_operations()?;
         let layout = stored_row.context.layout;
         let evaluator = stored_row.get_evaluator();
@@ -154,6 +157,12 @@ impl<'a> Lookahead<'a> {
             }
             members.clear();
             decode_members(operation.members.clone(), layout, &mut members)?;
+            // The counts of children in the row's columns lack the earlier patches of this run.
+            if row.get_stored_row().bound_added_children(&members) > 0
+                || row.get_stored_row().needs_whole_row(&members)?
+            {
+                break;
+            }
             let outcome = row.evaluate_patch(cache, charges, &members, operation)?;
             if outcome == Outcome::MeetsArray {
                 break;

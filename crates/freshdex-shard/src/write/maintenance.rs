@@ -54,6 +54,10 @@ pub enum MaintenanceStep {
     RepairRows { max_bytes: u32 },
     /// Like `MoveRowsV3`, but a row enters no input that a text field has gained since the row's last change.
     MoveRowsV4 { max_bytes: u32 },
+    /// Like `MoveRowsV4`, with [`SemanticsVersion::V5`].
+    MoveRowsV5 { max_bytes: u32 },
+    /// Like `RepairRows`, but a rebuild changes no source, and no live field before its completion.
+    RepairRowsV5 { max_bytes: u32 },
 }
 
 impl MaintenanceStep {
@@ -66,6 +70,7 @@ impl MaintenanceStep {
                 SemanticsVersion::V3
             }
             Self::MoveRowsV4 { .. } => SemanticsVersion::V4,
+            Self::MoveRowsV5 { .. } | Self::RepairRowsV5 { .. } => SemanticsVersion::V5,
         }
     }
 }
@@ -93,14 +98,20 @@ impl ShardWriter {
                 max_bytes,
                 max_row_count,
             })
-        } else if self.is_rebuilding() {
-            Some(MaintenanceStep::RepairRows {
-                max_bytes: MAX_REBUILT_BYTES,
+        } else if self.needs_repair() && !self.is_rebuild_obsolete() {
+            let max_bytes = if self.is_rebuilding() {
+                MAX_REBUILT_BYTES
+            } else {
+                max_bytes
+            };
+            Some(match semantics >= SemanticsVersion::V5 {
+                true => MaintenanceStep::RepairRowsV5 { max_bytes },
+                false => MaintenanceStep::RepairRows { max_bytes },
             })
-        } else if self.needs_repair() {
-            Some(MaintenanceStep::RepairRows { max_bytes })
         } else if !self.needs_moves() {
             None
+        } else if semantics >= SemanticsVersion::V5 {
+            Some(MaintenanceStep::MoveRowsV5 { max_bytes })
         } else if semantics >= SemanticsVersion::V4 {
             Some(MaintenanceStep::MoveRowsV4 { max_bytes })
         } else {
@@ -131,17 +142,19 @@ impl ShardWriter {
         let time: BatchTime = time.into();
         self.run_batch(time, |writer, mut context| {
             context.semantics = step.get_semantics();
-            match step {
+            let result = match step {
                 MaintenanceStep::ExpireDeletes { max_count } => {
                     writer.expire_deletes(context.layout, max_count as usize);
                     Ok(())
                 }
-                MaintenanceStep::RepairRows { max_bytes } => {
+                MaintenanceStep::RepairRows { max_bytes }
+                | MaintenanceStep::RepairRowsV5 { max_bytes } => {
                     writer.repair_rows(context, max_bytes as usize)
                 }
                 MaintenanceStep::MoveRows { max_bytes }
                 | MaintenanceStep::MoveRowsV3 { max_bytes }
-                | MaintenanceStep::MoveRowsV4 { max_bytes } => {
+                | MaintenanceStep::MoveRowsV4 { max_bytes }
+                | MaintenanceStep::MoveRowsV5 { max_bytes } => {
                     writer.move_rows(context, max_bytes as usize)
                 }
                 MaintenanceStep::FoldDeltas {
@@ -157,13 +170,16 @@ impl ShardWriter {
                     max_bytes as usize,
                     max_row_count,
                 ),
-            }
+            };
+            writer.rows.append_index_entries();
+            result
         })?;
         self.is_moving |= matches!(
             step,
             MaintenanceStep::MoveRows { .. }
                 | MaintenanceStep::MoveRowsV3 { .. }
                 | MaintenanceStep::MoveRowsV4 { .. }
+                | MaintenanceStep::MoveRowsV5 { .. }
         );
         self.is_moving &= self.needs_moves();
         Ok(())
@@ -247,7 +263,6 @@ impl ShardWriter {
             written_bytes += ((self.rows.analysis_work - old_work)
                 / freshdex_analysis::WORK_PER_TEXT_BYTE) as usize;
         }
-        self.rows.append_index_entries();
         Ok(())
     }
 

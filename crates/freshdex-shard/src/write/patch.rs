@@ -4,7 +4,10 @@
 //! Their columns also show that most patches change something, so that no payload is read to detect a `noop`.
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
+use freshdex_core::schema::nested::TaggedIndex;
 use freshdex_core::value::{FieldValue, is_object};
 use freshdex_core::{Result, RowId};
 use freshdex_row::{is_same_value, measure_source};
@@ -29,7 +32,7 @@ pub fn is_small_patch(
     patch: &BatchItem<'_, '_>,
     is_measured: bool,
 ) -> Result<bool> {
-    if row.has_child_patches_in(patch.members) {
+    if row.has_child_patches_in(patch.members) || row.needs_whole_row(patch.members)? {
         return Ok(false);
     }
     let layout = row.context.layout;
@@ -45,6 +48,52 @@ pub fn is_small_patch(
     };
     Ok(is_small
         && (patch.operation.implied_objects.is_none() || !may_meet_array(row, patch.members)?))
+}
+
+impl StoredRow<'_, '_> {
+    /// Returns whether only [`RowChange::evaluate_upgrade`] handles a patch of `members`: it has a dotted key of a pending
+    /// object, or it may take the row beyond the limit of children.
+    #[inline]
+    pub fn needs_whole_row(&self, members: &[SourceMember<'_>]) -> Result<bool> {
+        let layout = self.context.layout;
+        let added_count = self.bound_added_children(members);
+        if let Some(row_id) = self.row_id.filter(|_| added_count > 0) {
+            let cells = (layout.child_counts.iter())
+                .map(|&(_, id)| self.view.get_attribute(id).get_cell(row_id));
+            let old_count: usize = (cells.filter(|&cell| cell != MISSING_CELL))
+                .map(|cell| TaggedIndex::decode_cell(cell).index as usize)
+                .sum();
+            if old_count + added_count > layout.child_limit as usize {
+                return Ok(true);
+            }
+        }
+        if layout.rebuild.is_running && self.context.semantics >= SemanticsVersion::V5 {
+            for &member in members {
+                if self.get_evaluator().has_dotted_key(member)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns an upper bound of the children in `members`, or 0 if the validation of the patch has covered their limit.
+    #[inline]
+    pub fn bound_added_children(&self, members: &[SourceMember<'_>]) -> usize {
+        let child_counts = &self.context.layout.child_counts;
+        if child_counts.len() < 2 || self.context.semantics < SemanticsVersion::V5 {
+            return 0;
+        }
+        let count_objects = |member: &SourceMember<'_>| match *member {
+            (MemberName::Mapped(id), SourceValue::Json(json))
+                if child_counts.iter().any(|count| count.0 == id) =>
+            {
+                json.bytes().filter(|&byte| byte == b'{').count()
+            }
+            _ => 0,
+        };
+        members.iter().map(count_objects).sum()
+    }
 }
 
 /// Returns false if no object of `members` can meet a stored array with an object.
@@ -209,9 +258,16 @@ impl<'a> RowChange<'a> {
         Ok(())
     }
 
-    /// Returns whether the column of a numeric field shows that it lacks one of its new values.
+    /// Returns whether the column of a numeric field shows that it lacks one of its new values. That of a pending field
+    /// shows nothing, because it is empty until the rebuild has visited the row.
     fn changes_number(&self, row: &StoredRow<'_, '_>, row_id: RowId) -> bool {
-        self.values.iter().any(|(field_id, value)| {
+        let pending_fields = match self.semantics >= SemanticsVersion::V5 {
+            true => &row.context.layout.rebuild.pending_fields[..],
+            false => &[],
+        };
+        let mut values =
+            (self.values.iter()).filter(|(id, _)| pending_fields.binary_search(id).is_err());
+        values.any(|(field_id, value)| {
             let (attribute_id, new_cell) = match (
                 row.context.layout.get_field(*field_id).target,
                 value.find_single_value(),

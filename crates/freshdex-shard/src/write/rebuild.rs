@@ -2,14 +2,19 @@
 //!
 //! Each version that starts or ends a rebuild restarts the pass. While the rebuild runs, the pass feeds the pending fields,
 //! and stops at a row that does not fit them. Afterwards it removes the values of the retired fields.
+//!
+//! Invariant: from [`SemanticsVersion::V5`] on, the pass changes no source, and no live field unless the rebuild has
+//! completed. A row that lacks values of live fields gets [`SourceSize::HasDottedKeys`], because the first pass renames the
+//! members that showed it. Its next change, or the pass after the completion, then indexes it completely.
 
 use bumpalo::Bump;
 use freshdex_analysis::WORK_PER_TEXT_BYTE;
-use freshdex_core::operation::MemberName;
-use freshdex_core::schema::rebuild::RebuildProgress;
+use freshdex_core::operation::{MemberName, SemanticsVersion};
+use freshdex_core::schema::nested::ChildRole;
+use freshdex_core::schema::rebuild::{FieldStage, RebuildProgress};
 use freshdex_core::value::check_pending_values;
 use freshdex_core::{FieldId, Result, RowId};
-use freshdex_row::find_mapped_member;
+use freshdex_row::{MemberMap, find_mapped_member};
 
 use super::change::RowChange;
 use super::stored_row::StoredRow;
@@ -18,18 +23,43 @@ use super::{BatchContext, ShardWriter};
 use crate::MISSING_CELL;
 use crate::layout::{FieldTarget, STATE_COLUMN};
 use crate::read::SourceMember;
+use crate::stored::{Delta, DeltaHeader, SourceSize};
 
 /// Reading this many bytes of a row counts like writing one.
 const READ_BYTES_PER_WRITTEN_BYTE: usize = 2;
 
 impl ShardWriter {
-    /// Returns whether the repair pass feeds the pending fields of a rebuild.
+    /// Returns whether the task of a rebuild waits for the repair pass.
     pub fn is_rebuilding(&self) -> bool {
-        self.context.directory.layout.rebuild.is_running && self.needs_repair()
+        self.reports_progress() && self.needs_repair()
+    }
+
+    fn reports_progress(&self) -> bool {
+        let rebuild = &self.context.directory.layout.rebuild;
+        rebuild.is_running || rebuild.is_last_completed
+    }
+
+    /// Returns whether the shard's pending fields are those of a rebuild that the catalog has ended.
+    pub(super) fn is_rebuild_obsolete(&self) -> bool {
+        let [version, newest_version] =
+            [&self.context.definition, &self.newest_definition].map(|definition| {
+                (definition.schema.pending_mapping.as_ref()).map(|pending| pending.version)
+            });
+        version.is_some() && version != newest_version
+    }
+
+    /// Returns whether a live field may lack a value of `row`.
+    pub(super) fn may_lack_values(
+        &self,
+        row: &mut StoredRow<'_, '_>,
+        row_id: RowId,
+    ) -> Result<bool> {
+        let sequence_number = row.view.get_sequence_number(row_id);
+        Ok(row.keeps_dotted_keys()? || self.schema.is_row_outdated(row, sequence_number)?)
     }
 
     pub(super) fn publish_rebuild_progress(&self) {
-        if self.context.directory.layout.rebuild.is_running {
+        if self.reports_progress() {
             let total_count = self.rows.directory.get_used_row_id_bound();
             *self.shard.rebuild_progress.lock() = RebuildProgress {
                 schema_version: self.schema.version,
@@ -57,8 +87,12 @@ impl ShardWriter {
         let mut row = StoredRow::new(context, view, Some(row_id), arena);
         let mut change = RowChange::new(context.semantics, &mut payloads);
         let rebuild = &context.layout.rebuild;
+        let is_isolated = context.semantics >= SemanticsVersion::V5;
         if rebuild.is_running {
-            let members = row.read_current_members()?;
+            let members = match is_isolated {
+                true => row.read_renamed_members()?,
+                false => row.read_current_members()?,
+            };
             let members = sort_members(&row, &members);
             if let Err(error) = check_members(&row, &members) {
                 let key = view.get_key(row_id).unwrap_or_default();
@@ -67,7 +101,13 @@ impl ShardWriter {
                 ));
                 return Ok(None);
             }
-            change.evaluate_rebuild(&mut row, &members)?;
+            change.keeps_live_fields = is_isolated;
+            let stays_outdated = is_isolated && self.may_lack_values(&mut row, row_id)?;
+            change.evaluate_rebuild(&mut row, &members, stays_outdated)?;
+        } else if is_isolated && rebuild.is_last_completed && row.keeps_dotted_keys()? {
+            let members = row.read_renamed_members()?;
+            let members = sort_members(&row, &members);
+            change.evaluate_rebuild(&mut row, &members, false)?;
         } else {
             let field_ids = rebuild.retired_fields.iter().copied();
             change
@@ -108,17 +148,44 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
     Ok(())
 }
 
+impl<'a> StoredRow<'a, '_> {
+    /// Like [`Self::read_current_members`], but dotted keys keep their spelling.
+    fn read_renamed_members(&mut self) -> Result<MemberMap<'a>> {
+        let payload = self.read_payload(self.context.layout.delta_family)?;
+        let members = self.read_merged_members(&Delta::decode_payload(payload, self.arena)?)?;
+        self.get_evaluator().rename_members(&members)
+    }
+}
+
 impl<'a> RowChange<'a> {
     /// Replaces `row` by its own `members`, and writes only the payloads that differ.
     fn evaluate_rebuild(
         &mut self,
         row: &mut StoredRow<'a, '_>,
         members: &[SourceMember<'a>],
+        stays_outdated: bool,
     ) -> Result<()> {
         self.add_changed_fields(row);
         self.fields
             .extend_from_slice(&row.context.layout.rebuild.pending_fields);
         self.evaluate_replacement(row, members)?;
+        if self.keeps_live_fields {
+            // `members` include the child patches.
+            self.fields.retain(|&mut field_id| {
+                let field = row.context.definition.schema.get_field(field_id);
+                field.get_stage() != FieldStage::Live
+                    || field.get_child_role() == Some(ChildRole::Patches)
+            });
+        }
+        if stays_outdated {
+            let delta_family = row.context.layout.delta_family;
+            let header = DeltaHeader {
+                source_size: SourceSize::HasDottedKeys,
+                wasted_bytes: 0,
+            };
+            self.entries.retain(|entry| entry.0 != delta_family);
+            self.add_entry(delta_family, |output| header.write_header(output));
+        }
         for (family_id, range) in std::mem::take(&mut self.entries) {
             if *row.read_payload(family_id)? != self.payloads[range.clone()] {
                 self.entries.push((family_id, range));

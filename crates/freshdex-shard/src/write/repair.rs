@@ -37,7 +37,7 @@ impl ShardWriter {
     ) -> Result<()> {
         let rebuild = &context.layout.rebuild;
         if rebuild.has_started {
-            context.semantics = SemanticsVersion::V4;
+            context.semantics = context.semantics.max(SemanticsVersion::V4);
         }
         self.rebuild_failure = None;
         let row_id_bound = self.rows.directory.get_used_row_id_bound();
@@ -57,7 +57,6 @@ impl ShardWriter {
             }
             self.repair_cursor += 1;
         }
-        self.rows.append_index_entries();
         if self.repair_cursor >= row_id_bound {
             self.repair_cursor = REPAIR_END;
         }
@@ -77,6 +76,13 @@ impl ShardWriter {
         }
         let mut payloads = Vec::new();
         let mut row = StoredRow::new(context, view, Some(row_id), arena);
+        // The repair would let the row enter added fields, which a rebuild does only once it has completed.
+        if context.layout.rebuild.has_started
+            && context.semantics >= SemanticsVersion::V5
+            && self.may_lack_values(&mut row, row_id)?
+        {
+            return Ok(row.count_decoded_bytes());
+        }
         let delta_payload = row.read_payload(context.layout.delta_family)?;
         let delta = Delta::decode_payload(delta_payload, arena)?;
         let mut change = RowChange::new(context.semantics, &mut payloads);

@@ -178,11 +178,12 @@ impl<'a> RowChange<'a> {
         )?;
         row.parsed_bytes += work_bytes;
         row.charge_bytes(row_bytes + work_bytes, ReadRate::Merge);
-        let members = match status {
+        match status {
             OperationStatus::Noop => return Ok(Outcome::Noop),
             OperationStatus::RowTooLarge => return Ok(Outcome::TooLarge),
-            _ => sort_members(row, &members),
-        };
+            _ => {}
+        }
+        let members = sort_members(row, &members);
         self.reread_bytes = 0;
         self.add_changed_fields(row);
         self.evaluate_replacement(row, &members)
@@ -213,7 +214,13 @@ impl<'a> RowChange<'a> {
                 find_mapped_member(&row.context.definition.schema, name)
                 && let Some(object) = row.get_evaluator().create_object(child, value)?
             {
+                let first_index = self.values.len();
                 self.add_values(row, member_id, object)?;
+                // Such a key is in no child.
+                if self.semantics >= SemanticsVersion::V5 {
+                    let schema = &row.context.definition.schema;
+                    self.retain_last_values(first_index, |id| !schema.describes_children(id));
+                }
             }
         }
         Ok(())

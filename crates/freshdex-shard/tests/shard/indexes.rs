@@ -110,7 +110,9 @@ fn verify_column(
     field_id: FieldId,
     expected: &BTreeMap<RowId, ExpectedValues>,
 ) {
-    let Some(column) = snapshot.get_attribute(field_id) else {
+    // The order and the repetitions in a hidden field of a nested object are not modelled here.
+    let is_hidden = (snapshot.get_schema().get_field(field_id).get_child_role()).is_some();
+    let Some(column) = (snapshot.get_nested_attribute(field_id)).filter(|_| !is_hidden) else {
         return;
     };
     let hash_value = |&value: &i64| match column.get_dictionary() {

@@ -1,5 +1,7 @@
 //! Patches of single children have the results, the sources and the columns that a rewrite of their array has.
 
+mod combined_model;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -20,8 +22,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestShard, Write, encode_writes};
 use crate::rebuild::advance_rebuild;
+use crate::rebuild::effects::{add_fields, apply_write, create_shard, create_variants_mapping};
 
-const SET_STOCK: &str =
+pub const SET_STOCK: &str =
     "for (v in ctx._source.variants) { if (v.sku == params.sku) { v.stock = params.value } }";
 const KEYED_SCRIPTS: [&str; 7] = [
     SET_STOCK,
@@ -83,7 +86,7 @@ fn generate_variants(random: &mut SmallRng) -> Value {
     (0..child_count).map(create_variant).collect()
 }
 
-fn create_script_write(key: &str, script: &'static str, params: Value) -> Write {
+pub fn create_script_write(key: &str, script: &'static str, params: Value) -> Write {
     Write {
         script: Some(script),
         ..Write::new(Update, key, params)
@@ -135,7 +138,7 @@ fn count_child_patches(shard: &TestShard, key: &str) -> usize {
 }
 
 /// Returns the values of a row in all attributes other than its patches.
-fn read_columns(shard: &TestShard, key: &str) -> BTreeMap<String, Vec<String>> {
+pub fn read_columns(shard: &TestShard, key: &str) -> BTreeMap<String, Vec<String>> {
     let snapshot = shard.get_snapshot();
     let row_id = snapshot.find_row(key).unwrap();
     let mut columns = BTreeMap::new();
@@ -289,4 +292,51 @@ fn child_patch_keeps_the_text_entry_until_maintenance_folds_it() {
     assert_eq!(count_child_patches(&shard, "a"), 0);
     assert_eq!(shard.get_source("a"), Some(json!({"variants": variants})));
     assert_eq!(find_text_entry(&shard), text_entry);
+}
+
+#[test]
+fn child_patch_is_kept_beside_a_member_with_the_same_copy_target() {
+    const SCRIPT: &str = "ctx._source.title = 'hat'; \
+        for (v in ctx._source.variants) { if (v.sku == params.sku) { v.stock = params.value } }";
+    for (semantics, stocks) in [
+        (SemanticsVersion::V4, [5, 7]),
+        (SemanticsVersion::V5, [0, 1]),
+    ] {
+        let copied_text = json!({"type": "text", "copy_to": "all"});
+        let mut variants = create_variants_mapping();
+        variants["properties"]["name"] = copied_text.clone();
+        let properties =
+            json!({"all": {"type": "text"}, "title": copied_text, "variants": variants});
+        let mut shard = create_shard(json!({}), properties);
+        let create_source = |title, stocks: [u32; 2]| json!({"title": title, "variants": [{"sku": "a", "stock": stocks[0]}, {"sku": "b", "stock": stocks[1]}]});
+        shard.apply_writes(&[
+            Write::new(Index, "key", create_source("cap", [5, 7])),
+            create_script_write("key", SET_STOCK, json!({"sku": "b", "value": 1})),
+            create_script_write("key", SCRIPT, json!({"sku": "a", "value": 0}))
+                .with_semantics(semantics),
+        ]);
+        assert_eq!(shard.get_source("key"), Some(create_source("hat", stocks)));
+    }
+}
+
+#[test]
+fn dotted_key_beside_a_nested_array_adds_no_child() {
+    let mut shard = create_shard(json!({}), json!({}));
+    let variants = json!([{"sku": "a", "stock": 1}, {"sku": "b", "stock": 2}]);
+    shard.apply_writes(&[
+        Write::new(
+            Index,
+            "dotted",
+            json!({"variants": variants, "variants.stock": 9}),
+        ),
+        Write::new(Index, "plain", json!({"variants": variants})),
+    ]);
+    add_fields(&mut shard, json!({"variants": create_variants_mapping()}));
+    for key in ["dotted", "plain"] {
+        apply_write(&mut shard, Write::new(Update, key, json!({"total": 3})));
+    }
+    assert_eq!(
+        read_columns(&shard, "dotted"),
+        read_columns(&shard, "plain")
+    );
 }

@@ -1,5 +1,7 @@
 //! Shards whose fields are replaced between batches, maintenance steps, flushes and reopenings.
 
+pub mod effects;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -19,13 +21,13 @@ use crate::write_model::{WriteGenerator, update_sources};
 
 const KEY_COUNT: usize = 50;
 
-fn apply_action(shard: &mut TestShard, action: RebuildAction) {
+pub fn apply_action(shard: &mut TestShard, action: RebuildAction) {
     shard.definition = Arc::new(shard.definition.apply_rebuild_action(&action, 0).unwrap());
     shard.writer.learn_definition(&shard.definition);
 }
 
 /// Returns the version that has the pending fields.
-fn start_rebuild(shard: &mut TestShard, request: &Value) -> u32 {
+pub fn start_rebuild(shard: &mut TestShard, request: &Value) -> u32 {
     let action = RebuildAction::Start {
         task_number: shard.definition.schema.get_version().into(),
         request_json: request.to_string(),
@@ -34,11 +36,11 @@ fn start_rebuild(shard: &mut TestShard, request: &Value) -> u32 {
     shard.definition.schema.get_version()
 }
 
-fn adopt_schema(shard: &mut TestShard) {
+pub fn adopt_schema(shard: &mut TestShard) {
     apply_with(shard, &shard.definition.clone(), &[]);
 }
 
-fn apply_step(shard: &mut TestShard, step: MaintenanceStep) {
+pub fn apply_step(shard: &mut TestShard, step: MaintenanceStep) {
     let timestamp = shard.advance_clock();
     shard.writer.apply_maintenance(timestamp, step).unwrap();
 }
@@ -55,7 +57,7 @@ pub fn advance_rebuild(shard: &mut TestShard, request: &Value) {
         None => _ = start_rebuild(shard, request),
         Some(version) => {
             while shard.writer.is_rebuilding() {
-                apply_step(shard, MaintenanceStep::RepairRows { max_bytes: 1 });
+                apply_step(shard, MaintenanceStep::RepairRowsV5 { max_bytes: 1 });
             }
             apply_action(shard, RebuildAction::Complete(version));
         }
@@ -101,6 +103,7 @@ struct History {
     shard: TestShard,
     generator: WriteGenerator,
     sources: BTreeMap<String, Value>,
+    has_version_4_steps: bool,
 }
 
 impl History {
@@ -111,6 +114,7 @@ impl History {
             shard,
             generator,
             sources,
+            ..
         } = self;
         let old_rows = read_rows(&shard.get_snapshot());
         let max_bytes = random.random_range(1..8000);
@@ -122,7 +126,10 @@ impl History {
                     now: shard.get_timestamp(),
                 });
             }
-            2 => apply_step(shard, MaintenanceStep::MoveRowsV4 { max_bytes }),
+            2 if self.has_version_4_steps => {
+                apply_step(shard, MaintenanceStep::MoveRowsV4 { max_bytes })
+            }
+            2 => apply_step(shard, MaintenanceStep::MoveRowsV5 { max_bytes }),
             3 => apply_step(
                 shard,
                 MaintenanceStep::FoldDeltasV3 {
@@ -130,7 +137,10 @@ impl History {
                     max_row_count: 20,
                 },
             ),
-            4..7 => apply_step(shard, MaintenanceStep::RepairRows { max_bytes }),
+            4..7 if self.has_version_4_steps => {
+                apply_step(shard, MaintenanceStep::RepairRows { max_bytes })
+            }
+            4..7 => apply_step(shard, MaintenanceStep::RepairRowsV5 { max_bytes }),
             _ => {
                 let generate_write = |_| {
                     let key = format!("key-{}", random.random_range(0..KEY_COUNT));
@@ -181,7 +191,9 @@ impl History {
 #[test]
 fn random_rebuilds_keep_all_sources_and_index_them_like_a_new_shard() {
     let seed_count = std::env::var("FRESHDEX_MODEL_SEEDS").map_or(12, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
+    for (seed, has_version_4_steps) in
+        (0..seed_count).flat_map(|seed| [(seed, true), (seed, false)])
+    {
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             shard: TestShard::with_definition(create_definition(
@@ -189,6 +201,7 @@ fn random_rebuilds_keep_all_sources_and_index_them_like_a_new_shard() {
             )),
             generator: WriteGenerator::new(true),
             sources: BTreeMap::new(),
+            has_version_4_steps,
         };
         for _ in 0..4 {
             let mut earlier_definition = history.shard.definition.clone();
