@@ -49,6 +49,40 @@ run_sql() {
   psql --quiet --dbname shop --command "$1"
 }
 
+# Waits until the replication slot has passed the log position $1, so that PostgreSQL can delete the log before it.
+wait_for_slot() {
+  local deadline=$((SECONDS + timeout_seconds)) query="SELECT confirmed_flush_lsn > '$1' FROM pg_replication_slots"
+  until [[ $(read_sql "$query") == t ]]; do
+    if ((SECONDS > deadline)); then
+      echo "the replication slot did not pass $1 within $timeout_seconds s" >&2
+      exit 1
+    fi
+    sleep 0.1
+  done
+}
+
+read_sql() {
+  psql --no-align --tuples-only --dbname shop --command "$1"
+}
+
+# Runs in the background, so that SIGTERM ends the wait.
+run_pgsync() {
+  pgsync --config "$example_directory/schema.json" "$@" &
+  wait $!
+}
+
+# The first run loads the table or catches up, and the second follows the log. Unlike `--daemon`, both advance the
+# replication slot only past the changes that the index has.
+supervise_pgsync() {
+  trap 'kill $! || true; wait; exit' TERM
+  while true; do
+    if run_pgsync; then
+      run_pgsync --wal || true
+    fi
+    sleep 1
+  done
+}
+
 cd "$directory"
 trap stop_processes EXIT
 ((EUID != 0)) || chown nobody .
@@ -62,13 +96,15 @@ createdb shop
 psql --quiet --dbname shop --file "$example_directory/tables.sql"
 
 bootstrap --config "$example_directory/schema.json" >pgsync.log
-pgsync --config "$example_directory/schema.json" --daemon >>pgsync.log 2>&1 &
+supervise_pgsync >>pgsync.log 2>&1 &
 process_ids+=($!)
 wait_for_count 1000 '{"match_all": {}}'
 wait_for_count 500 '{"match": {"title": "run"}}'
 
+log_position=$(read_sql "SELECT pg_current_wal_lsn()")
 run_sql "UPDATE listing SET stock = 0 WHERE id <= 10"
 wait_for_count 10 '{"term": {"stock": 0}}'
+wait_for_slot "$log_position"
 run_sql "INSERT INTO listing VALUES (2000, 1, 'Cap', 'hats', 9, 1, '{}'); DELETE FROM listing WHERE id = 2000"
 run_sql "DELETE FROM listing WHERE id > 900"
 wait_for_count 900 '{"match_all": {}}'
