@@ -107,6 +107,17 @@ $.r = [$.tags instanceof List, $.stock instanceof Long, $.price instanceof Numbe
 $.r = [$.title.substring(4, 7), $.title.toUpperCase(), ' a '.trim(), $.title.replace('e', 'ee'), $.title.hashCode()]
 $.r = [Integer.parseInt('-12'), Double.parseDouble('1e3'), $.price.intValue(), String.valueOf(1.5), Long.MAX_VALUE]
 $.r = [Math.sqrt($.stock), Math.pow(2, 10), Math.signum($.tiny), String.join('+', $.tags), 'a,'.splitOnToken(',')[1]]
+def m = $.size.inner; for (e in new ArrayList(m.entrySet())) { m.remove(e.key); m[e.key.toUpperCase()] = e.value }
+def m = $.size.inner; def e = new ArrayList(m.entrySet())[0]; m.x = 7; m.clear(); $.r = [e.setValue(5), e.value]
+def m = $.size.inner; def n = ['y': 2, 'x': 1]; $.r = [m.keySet().equals(n.keySet()), m.entrySet() == n.entrySet()]
+$.r = $.size.keySet(); $.q = $.tags.subList(0, 1); $.size.remove('unit'); $.tags[0] = 'z'
+def m = $.size.inner; $.r = []; for (v in m.values()) { m.y = v+9; $.r.add(v) } m.keySet().removeIf(k -> m.size() > 1)
+def first = $.offers.stream().findFirst(); $.r = [first.map(o -> o.absent).orElse(99), first.map(o -> o.price).get()]
+$.r = [[].stream().mapToDouble(x -> x).average().orElse(1) / 2, [].stream().mapToLong(x -> x).max().orElse($.low) * 2]
+def r = []; [1, 1, 2].stream().filter(x -> !r.contains(x)).forEach(x -> r.add(x)); $.r = r
+def r = []; $.q = $.tags.stream().map(t -> r.add(t)).findFirst().get(); $.r = r
+Double d = $.stock; $.q = d; $.p = (Integer) $.price; $.r = [Double.toString($.stock), Float.compare(1e9f, 1000000001)]
+$.r = ['ΟΔΟΣ'.equalsIgnoreCase('οδοσ'), 'a,b'.splitOnToken(',') instanceof List, $.tags.each(t -> t)]
 $.r = Long.parseLong($.title)
 $.r = [].stream().findFirst().get()
 break
