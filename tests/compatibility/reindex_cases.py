@@ -30,6 +30,7 @@ def list_copy_requests() -> Iterator[Request]:
         {"dest": {"version_type": "external"}, "conflicts": "proceed"},
         {"dest": {"version_type": "external_gte"}},
         *[{"source": {"sort": "number", "size": 5}, "script": {"source": script}} for script in scripts],
+        {"dest": {"op_type": "create"}, "conflicts": "proceed", "script": {"source": scripts[-1]}},
     ]
     for number, body in enumerate(bodies):
         name = f"reindex-{number}"

@@ -1,11 +1,11 @@
 //! `_reindex`: a change by query whose writes go to another index.
 
-use freshdex_core::Error;
 use freshdex_core::catalog::{Access, Templates};
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::search::Document;
 use freshdex_core::service::Index;
+use freshdex_core::{Error, Version};
 use freshdex_script::Effect;
 use http::StatusCode;
 
@@ -67,6 +67,10 @@ impl Destination {
         self.action == Action::Create || self.version_type.is_some()
     }
 
+    pub fn has_external_versions(&self) -> bool {
+        self.version_type.is_some()
+    }
+
     /// Returns the write that copies `document`, or `None` if the script with this `effect` skips it.
     pub fn create_edit(
         &self,
@@ -87,8 +91,14 @@ impl Destination {
         if let Some(effect) = effect {
             effect.key.clone_into(&mut edit.key);
         }
+        let is_delete = effect.is_some_and(|effect| effect.operation == "delete");
         edit.condition = match self.version_type {
             Some(version_type) => EditCondition::Version(version_type, document.document_version),
+            // `create` protects an existing row from a delete too. No row has this number, so the delete only
+            // tells whether the row exists.
+            None if self.action == Action::Create && is_delete => {
+                EditCondition::SequenceNumber(Version::MAX)
+            }
             None => EditCondition::None,
         };
         Ok(Some(edit))

@@ -45,6 +45,10 @@ fn parse_selection(
     body: &[u8],
     is_ranked: bool,
 ) -> freshdex_core::Result<Search> {
+    let scope = &SearchScope {
+        is_change: true,
+        ..scope.clone()
+    };
     let parse_body = |schema: &Schema| parse_search(schema, body, &Parameters::default(), scope);
     let mut search = parse_body(&definition.schema)?;
     if search

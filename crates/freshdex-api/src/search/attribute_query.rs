@@ -1,5 +1,6 @@
 //! Parses the term-level queries: `term`, `terms`, `range`, `ids`, `exists` and `prefix`.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use freshdex_core::date::DateFormat;
@@ -11,18 +12,20 @@ use freshdex_core::source_filter::matches_wildcard;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result};
 
+use super::fields::is_stored;
 use super::operand::{Operand, OperandParser};
 use super::query::{
     Options, QueryParser, apply_boost, check_field_name, expect_pattern, expect_single_member,
     is_searchable, match_any, parse_boost,
 };
+use super::year_numbers::convert_year_number;
 use crate::limits::{MAX_TERM_COUNT, check_limit};
 use crate::metrics::RequestClass;
 
 /// This many values of a `terms` query on a text field form one clause.
 const TEXT_VALUES_PER_CLAUSE: usize = 128;
 
-fn create_range(
+pub(super) fn create_range(
     field_id: FieldId,
     lower: Option<Bound<Scalar>>,
     upper: Option<Bound<Scalar>>,
@@ -105,26 +108,27 @@ impl QueryParser<'_> {
             let [lower, upper] = keywords.map(|keyword| Bound::Included(Scalar::String(keyword)));
             return Ok(create_range(field_id, Some(lower), Some(upper)));
         }
-        Ok(
-            match OperandParser::new(field, self.clock).parse_operand(value)? {
-                Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
-                    field_id,
-                    values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
-                },
-                Operand::Exact(scalar) => Query::Terms {
-                    field_id,
-                    values: vec![scalar],
-                },
-                Operand::Integers { first, last } => {
-                    let to_bound = |integer| {
-                        i64::try_from(integer)
-                            .ok()
-                            .map(|integer| Bound::Included(Scalar::Integer(integer)))
-                    };
-                    create_range(field_id, to_bound(first), to_bound(last))
-                }
+        let year = convert_year_number(field, field.get_date_format(), value);
+        let value = year.as_ref().unwrap_or(value);
+        let query = match OperandParser::new(field, self.clock).parse_operand(value)? {
+            Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
+                field_id,
+                values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
             },
-        )
+            Operand::Exact(scalar) => Query::Terms {
+                field_id,
+                values: vec![scalar],
+            },
+            Operand::Integers { first, last } => {
+                let to_bound = |integer| {
+                    i64::try_from(integer)
+                        .ok()
+                        .map(|integer| Bound::Included(Scalar::Integer(integer)))
+                };
+                create_range(field_id, to_bound(first), to_bound(last))
+            }
+        };
+        Ok(self.match_year_numbers(field, query, year.is_some()))
     }
 
     pub(super) fn parse_terms(&mut self, body: &JsonValue<'_>) -> Result<Query> {
@@ -194,6 +198,7 @@ impl QueryParser<'_> {
         if let Some(format) = &format {
             operands.dates.format = format;
         }
+        let mut has_year_number = false;
         let mut take_bound = |is_lower, keys: [&str; 4]| -> Result<_> {
             let [inclusive_key, exclusive_key, legacy_key, legacy_flag_key] = keys;
             options.take_hints(&keys);
@@ -221,6 +226,9 @@ impl QueryParser<'_> {
             if is_overridden {
                 self.overridden_bound_field = Some(name.to_owned());
             }
+            let year = convert_year_number(field, operands.dates.format, bound);
+            has_year_number |= year.is_some();
+            let bound = year.as_ref().unwrap_or(bound);
             Ok(match bound {
                 JsonValue::Null => Some(Bound::Unbounded),
                 _ => match operands.parse_bound(bound)? {
@@ -234,7 +242,8 @@ impl QueryParser<'_> {
         };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;
-        options.finish_query(create_range(field_id, lower, upper))
+        let query = create_range(field_id, lower, upper);
+        options.finish_query(self.match_year_numbers(field, query, has_year_number))
     }
 
     pub(super) fn parse_ids(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -244,6 +253,24 @@ impl QueryParser<'_> {
                 .map_or(&[], JsonValue::list_elements),
         )?;
         options.finish_query(query)
+    }
+
+    /// Fails if `exists` on `pattern` skips a field with `store: true`, which OpenSearch finds without an index.
+    fn check_skipped_fields(&self, pattern: &str, skipped_names: &[&str]) -> Result<()> {
+        let definition = self.scope.and_then(|scope| scope.definition.as_ref());
+        let Some(definition) = definition.filter(|_| !skipped_names.is_empty()) else {
+            return Ok(());
+        };
+        let mappings =
+            (self.mappings).get_or_init(|| JsonValue::parse_text(&definition.mappings_json));
+        let mappings = mappings.as_ref().map_err(Error::clone)?;
+        match skipped_names.iter().find(|name| is_stored(mappings, name)) {
+            Some(name) => Err(Error::invalid_request(format!(
+                "[exists] on [{pattern:.300}] covers the field [{name:.300}], which is stored but not searchable; \
+                 name the searchable fields instead"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// `field` is a leaf, an object or a pattern.
@@ -261,16 +288,20 @@ impl QueryParser<'_> {
             .is_none_or(|id| is_completion(self.schema.get_field(id)))
         {
             let child_pattern = format!("{name}.*");
-            for (field_id, field) in (0..)
-                .zip(&self.schema.fields)
-                .filter(|(_, field)| is_searchable(field) || is_completion(field))
-            {
-                if matches_wildcard(name, &field.name)
-                    || matches_wildcard(&child_pattern, &field.name)
-                {
+            let (mut skipped_names, mut parent_names) = (Vec::new(), BTreeSet::new());
+            for (field_id, field) in (0..).zip(&self.schema.fields).filter(|(_, field)| {
+                matches_wildcard(name, &field.name) || matches_wildcard(&child_pattern, &field.name)
+            }) {
+                if is_searchable(field) || is_completion(field) {
                     clauses.push(Query::Exists { field_id });
+                    parent_names.extend(field.name.rsplit_once('.').map(|(parent, _)| parent));
+                } else if !field.is_hidden() {
+                    skipped_names.push(field.name.as_str());
                 }
             }
+            // A searchable multi-field stands for its parent.
+            skipped_names.retain(|name| !parent_names.contains(name));
+            self.check_skipped_fields(name, &skipped_names)?;
             self.field_patterns.extend([name.to_owned(), child_pattern]);
             self.count_clauses(clauses.len())?;
         }

@@ -295,7 +295,7 @@ impl FieldOptions {
     }
 }
 
-fn is_stored(mappings: &JsonValue<'_>, name: &str) -> bool {
+pub(super) fn is_stored(mappings: &JsonValue<'_>, name: &str) -> bool {
     let mapping = name.split('.').try_fold(mappings, |parent, key| {
         parent
             .find_member("properties")

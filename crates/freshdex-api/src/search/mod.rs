@@ -33,6 +33,7 @@ mod suggest;
 mod text_query;
 mod token_graph;
 mod vector_query;
+mod year_numbers;
 
 pub use fields::{FieldOptions, filter_source};
 pub use merge::{IndexResult, MergedResults, check_mergeable};

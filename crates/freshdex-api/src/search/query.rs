@@ -48,6 +48,8 @@ pub(super) struct QueryParser<'a> {
     pub searches_all_fields: bool,
     /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
     pub overridden_bound_field: Option<String>,
+    /// The mappings of `scope`, once a clause has needed them.
+    pub mappings: std::cell::OnceCell<Result<JsonValue<'a>>>,
 }
 
 pub(super) fn parse_boost(value: &JsonValue<'_>) -> Result<f32> {
@@ -239,6 +241,7 @@ impl<'a> QueryParser<'a> {
             field_patterns: Vec::new(),
             searches_all_fields: false,
             overridden_bound_field: None,
+            mappings: Default::default(),
         }
     }
 

@@ -22,6 +22,8 @@ pub struct SearchScope {
     pub pinned_millis: Option<i64>,
     /// Whether the hits are merged with those of other indexes.
     pub is_one_of_several: bool,
+    /// Whether the hits are the rows of a change by query or a `_reindex`.
+    pub is_change: bool,
 }
 
 impl SearchScope {
@@ -119,6 +121,10 @@ fn restrict_query(query: &mut Query, filter: &Query) {
 }
 
 impl<'a> QueryParser<'a> {
+    pub(super) fn selects_changed_rows(&self) -> bool {
+        self.scope.is_some_and(|scope| scope.is_change)
+    }
+
     /// Must precede the other parts of the request.
     pub(super) fn enter_scope(&mut self, scope: &'a SearchScope) -> Result<()> {
         self.scope = Some(scope);

@@ -159,6 +159,24 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
         })
     }
 
+    /// Fails if the query `is_change`, and would change rows that OpenSearch does not find.
+    fn check_selection(&self, is_change: bool) -> Result<()> {
+        match self.minimum_should_match {
+            // OpenSearch applies it to zero optional clauses.
+            Some(value)
+                if is_change
+                    && self.requires_all_tokens
+                    && parse_minimum_should_match(value, 0)? > 0 =>
+            {
+                Err(create_unsupported_error(
+                    "minimum_should_match",
+                    "a change by query with [operator: and]",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the query for a text without tokens.
     pub fn create_empty_query(&self) -> Query {
         if self.matches_all_without_tokens {
@@ -232,6 +250,7 @@ impl<'a> QueryParser<'a> {
             check_field_name(name, query_type)?;
         }
         let match_options = MatchOptions::take_from(&mut options, text, kind)?;
+        match_options.check_selection(self.selects_changed_rows())?;
         let query = self.create_match_query(name, &match_options)?;
         options.finish_query(query.unwrap_or(Query::MatchNone))
     }
@@ -240,6 +259,7 @@ impl<'a> QueryParser<'a> {
         let combination = FieldCombination::take_from(&mut options)?;
         let text = options.take_required("query")?;
         let mut match_options = MatchOptions::take_from(&mut options, text, combination.kind)?;
+        match_options.check_selection(self.selects_changed_rows())?;
         if combination.is_cross_fields && match_options.fuzziness.is_enabled() {
             return Err(create_unsupported_error("fuzziness", "cross_fields"));
         }

@@ -206,14 +206,30 @@ impl Batch {
         (result.iter().flatten().flatten()).any(|result| UpdateForm::Deferred.is_outdated(result))
     }
 
-    /// Returns the status of each applied item, and the error of each other.
+    /// Returns the status of each applied item, and the error of each other. That of a delete whose condition has found
+    /// no row is a 404, as for an update.
     pub(crate) fn list_statuses(
         &self,
         results: Vec<Vec<OperationResult>>,
     ) -> Vec<Result<OperationStatus, ApiError>> {
-        let get_status =
-            |outcome: Outcome<'_>| Ok(outcome.result.map_err(Cow::into_owned)?.result.status);
-        self.list_outcomes(&Ok(results)).map(get_status).collect()
+        let results = Ok(results);
+        let is_missing = |result: &OperationResult| {
+            result.status == OperationStatus::VersionConflict && result.sequence_number == 0
+        };
+        (self
+            .list_outcomes(&results)
+            .zip(self.list_results(&results)))
+        .map(|(outcome, (_, _, result))| match outcome.result {
+            Ok(success) => Ok(success.result.status),
+            Err(error) if outcome.action == Action::Delete && result.is_some_and(is_missing) => {
+                Err(ApiError {
+                    status: StatusCode::NOT_FOUND,
+                    ..error.into_owned()
+                })
+            }
+            Err(error) => Err(error.into_owned()),
+        })
+        .collect()
     }
 
     /// Returns the response to a request with one item.

@@ -5,6 +5,7 @@
 mod added_fields;
 mod analysis;
 mod answers;
+mod changed_rows;
 mod cluster_state;
 mod damaged_store;
 mod document_limits;

@@ -18,6 +18,7 @@ use crate::limits::{MAX_NAME_BYTES, MAX_RANGE_COUNT, check_limit};
 use crate::response::JsonBuffer;
 use crate::search::operand::{Operand, OperandParser};
 use crate::search::query::Options;
+use crate::search::year_numbers::convert_year_number;
 
 /// Returns the number that the response shows for an edge of a range, and the operand that rows are compared with.
 fn parse_edge(
@@ -29,6 +30,8 @@ fn parse_edge(
     let text = value.expect_text(key)?;
     let operand = match (operands.field.kind, value) {
         (FieldKind::Date, _) if is_date_range || matches!(value, JsonValue::String(_)) => {
+            let year = convert_year_number(operands.field, operands.dates.format, value);
+            let value = year.as_ref().unwrap_or(value);
             let millis = operands.parse_date(value, Rounding::Down)?;
             return Ok((millis as f64, operands.parse_operand(value)?));
         }

@@ -1,0 +1,148 @@
+//! A change by query, a `_reindex` or a script changes the rows that OpenSearch 3.5 does, or gets a 400.
+
+use anyhow::Result;
+use freshdex_check::client::Client;
+use freshdex_check::cluster::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::create_options;
+
+/// The `_id` of a row is its index in `rows`.
+async fn create_index(
+    client: &Client,
+    name: &str,
+    properties: Value,
+    rows: &[Value],
+) -> Result<()> {
+    let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": properties}});
+    (client.send_request(Method::PUT, &format!("/{name}"), body)).await?;
+    for (key, row) in rows.iter().enumerate() {
+        client
+            .post_json(&format!("/{name}/_doc/{key}"), row)
+            .await?;
+    }
+    Ok(())
+}
+
+/// Returns the concatenated ids of the hits.
+async fn search_keys(client: &Client, name: &str, query: &Value) -> Result<String> {
+    let body = json!({"query": query, "sort": "_id"});
+    let response = client.post_json(&format!("/{name}/_search"), body).await?;
+    let hits = response["hits"]["hits"].as_array().into_iter().flatten();
+    Ok(hits.filter_map(|hit| hit["_id"].as_str()).collect())
+}
+
+#[tokio::test]
+async fn reindex_with_create_deletes_no_existing_row() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let rows = [true, true, false].map(|is_sold| json!({"sold": is_sold}));
+    create_index(client, "backup", json!({}), &rows).await?;
+    create_index(client, "live", json!({}), &[json!({"sold": false})]).await?;
+    let body = json!({
+        "source": {"index": "backup"}, "dest": {"index": "live", "op_type": "create"}, "conflicts": "proceed",
+        "script": "if (ctx._source.sold) { ctx.op = 'delete' }",
+    });
+    let response = client.post_json("/_reindex", body).await?;
+    let counts = ["version_conflicts", "deleted", "created"].map(|name| &response[name]);
+    assert_eq!(counts, [1, 1, 1]);
+    assert_eq!(
+        search_keys(client, "live", &json!({"match_all": {}})).await?,
+        "02"
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn number_of_four_digits_is_a_year() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let days = json!([
+        "2018-05-01",
+        "2020-01-01",
+        "2022-05-01",
+        2018,
+        2020,
+        2022,
+        0
+    ]);
+    let rows = Vec::from_iter((0..7).map(|index| json!({"day": days[index], "millis": 2020})));
+    let properties =
+        json!({"day": {"type": "date"}, "millis": {"type": "date", "format": "epoch_millis"}});
+    create_index(client, "orders", properties, &rows).await?;
+    for (query, expected) in [
+        (json!({"range": {"day": {"gte": 2022}}}), "25"),
+        (json!({"range": {"day": {"lt": 2020}}}), "036"),
+        (
+            json!({"range": {"day": {"gt": 2018, "lte": "2020-06-01"}}}),
+            "014",
+        ),
+        (json!({"terms": {"day": [2020, 2022]}}), "145"),
+        (json!({"match": {"day": 2020}}), "14"),
+        (json!({"term": {"millis": 2020}}), "0123456"),
+    ] {
+        assert_eq!(
+            search_keys(client, "orders", &query).await?,
+            expected,
+            "{query}"
+        );
+    }
+    for (bounds, expected_remainder) in [
+        (json!({"gte": 2022}), "01346"),
+        (json!({"lt": "2019-01-01"}), "14"),
+    ] {
+        let body = json!({"query": {"range": {"day": bounds}}});
+        client.post_json("/orders/_delete_by_query", body).await?;
+        let remainder = search_keys(client, "orders", &json!({"match_all": {}})).await?;
+        assert_eq!(remainder, expected_remainder);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_that_would_select_other_rows_is_refused() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let create_object = |is_stored: bool, fields: Value| {
+        let url = json!({"type": "keyword", "store": is_stored, "index": false, "doc_values": false, "fields": fields});
+        json!({"properties": {"url": url, "label": {"type": "keyword"}}})
+    };
+    let properties = json!({
+        "stored": create_object(true, json!({})), "unstored": create_object(false, json!({})),
+        "copied": create_object(true, json!({"raw": {"type": "keyword"}})), "title": {"type": "text"},
+    });
+    let image = json!({"url": "a.png"});
+    let row = json!({"stored": image, "unstored": image, "copied": image, "title": "red shoe"});
+    create_index(client, "shop", properties, &[row]).await?;
+    let words = json!({"query": "red shoe", "operator": "and", "minimum_should_match": 1});
+    for (query, expected_reason) in [
+        (
+            json!({"bool": {"must_not": {"exists": {"field": "stored"}}}}),
+            "[stored.url]",
+        ),
+        (
+            json!({"bool": {"must_not": {"exists": {"field": "stored.u*"}}}}),
+            "[stored.url]",
+        ),
+        (json!({"match": {"title": words}}), "minimum_should_match"),
+        (json!({"multi_match": words}), "minimum_should_match"),
+    ] {
+        let result = client
+            .post_json("/shop/_delete_by_query", json!({"query": query}))
+            .await;
+        let error = result.unwrap_err().to_string();
+        assert!(
+            error.contains("400") && error.contains(expected_reason),
+            "{error}"
+        );
+    }
+    for (field, expected) in [("unstored", ""), ("copied", "0")] {
+        let query = json!({"exists": {"field": field}});
+        assert_eq!(search_keys(client, "shop", &query).await?, expected);
+    }
+    Ok(())
+}
