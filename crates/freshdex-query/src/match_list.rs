@@ -77,6 +77,7 @@ pub fn list_matches(
     if let Some(query) = &request.post_filter {
         filter = Filter::from_conjuncts([filter, compile_secondary_filter(context, query)?]);
     }
+    let filter = filter.guard_failures(context.budget);
     let matches = AccessPlan::new(context, &filter).collect_matches()?;
     let mut blocks = VecDeque::new();
     let outcome = matches.visit_batches(|row_ids| {

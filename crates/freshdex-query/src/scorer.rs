@@ -6,6 +6,7 @@ use freshdex_core::RowId;
 use freshdex_shard::VectorIndex;
 use freshdex_vector::ExactScorer;
 
+use crate::Budget;
 use crate::filter::Filter;
 use crate::filter::text::TextClause;
 use crate::function_score::ScoreFunctions;
@@ -88,12 +89,12 @@ impl<'a> Scorer<'a> {
     }
 
     /// Returns a scorer that gives 0 to the rows that do not match `filter`.
-    pub fn make_optional(self, filter: &Filter<'a>) -> Self {
+    pub fn make_optional(self, filter: &Filter<'a>, budget: &'a Budget<'a>) -> Self {
         if self.is_zero_outside(filter) {
             self
         } else {
             Self::Optional {
-                filter: filter.clone(),
+                filter: filter.clone().guard_failures(budget),
                 scorer: Box::new(self),
             }
         }
@@ -104,6 +105,18 @@ impl<'a> Scorer<'a> {
             Some(*score)
         } else {
             None
+        }
+    }
+
+    /// Returns whether a row can fail the search.
+    pub fn can_fail(&self) -> bool {
+        match self {
+            Self::Constant(_) | Self::Text(_) | Self::Rows(_) | Self::Vector { .. } => false,
+            Self::Script { .. } | Self::Condition(_) | Self::Nested(_) => true,
+            Self::Optional { filter, scorer } => filter.can_fail() || scorer.can_fail(),
+            Self::Boost { scorer, .. } => scorer.can_fail(),
+            Self::Functions { functions, scorer } => functions.can_fail() || scorer.can_fail(),
+            Self::Combination { scorers, .. } => scorers.iter().any(Self::can_fail),
         }
     }
 

@@ -81,11 +81,12 @@ fn run_plans(
         object_id: None,
     };
     let CompiledQuery { mut filter, scorer } = compiler.compile_query(&request.query)?;
+    filter = filter.guard_failures(budget);
     // With a post filter: the filter of the aggregations, and what a hit must satisfy beyond it.
     let mut filter_parts = None;
     if let Some(query) = &request.post_filter {
         let parts = filter_parts.insert([filter, compile_secondary_filter(context, query)?]);
-        filter = Filter::from_conjuncts(parts.clone());
+        filter = Filter::from_conjuncts(parts.clone()).guard_failures(budget);
     }
     let access_plan = LazyCell::new(|| AccessPlan::new(context, &filter));
     let mut result = ShardResult {

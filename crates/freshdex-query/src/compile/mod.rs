@@ -69,7 +69,8 @@ pub(crate) fn compile_secondary_filter<'a>(
     context: SearchContext<'a>,
     query: &Query,
 ) -> Result<Filter<'a>> {
-    create_secondary_compiler(context).compile_filter(query)
+    let filter = create_secondary_compiler(context).compile_filter(query)?;
+    Ok(filter.guard_failures(context.budget))
 }
 
 /// Returns the compiler of [`compile_secondary_filter`].
@@ -327,7 +328,7 @@ impl<'a> Compiler<'a> {
     ) -> Result<(Vec<Filter<'a>>, Vec<Scorer<'a>>)> {
         let compile_clause = |query| {
             let CompiledQuery { filter, scorer } = self.compile_query(query)?;
-            let scorer = scorer.make_optional(&filter);
+            let scorer = scorer.make_optional(&filter, self.context.budget);
             Ok((filter, scorer))
         };
         queries.iter().map(compile_clause).collect()
@@ -546,6 +547,11 @@ impl<'a> Compiler<'a> {
         else {
             unreachable!("open_vector_index checks the field's kind")
         };
+        let mut filter = filter.map_or(Ok(Filter::ALL), |filter| self.compile_filter(filter))?;
+        if filter.can_fail() {
+            filter = Filter::from_conjuncts([filter, Filter::HasEntry(index.get_liveness())])
+                .guard_failures(self.context.budget);
+        }
         let search = KnnSearch {
             context: self.context,
             index,
@@ -553,7 +559,6 @@ impl<'a> Compiler<'a> {
             vector,
             neighbor_count: neighbor_count as usize,
         };
-        let filter = filter.map_or(Ok(Filter::ALL), |filter| self.compile_filter(filter))?;
         search.find_neighbors(&filter).map(CompiledQuery::from_rows)
     }
 

@@ -6,6 +6,7 @@ pub(crate) mod access;
 pub(crate) mod area;
 pub(crate) mod attribute;
 pub(crate) mod entry;
+mod guarded;
 pub(crate) mod keyword_range;
 pub(crate) mod score;
 pub(crate) mod subset;
@@ -21,6 +22,7 @@ use smallvec::{SmallVec, smallvec};
 
 use self::area::AreaFilter;
 use self::attribute::AttributeFilter;
+use self::guarded::GuardedFilter;
 use self::keyword_range::KeywordRangeFilter;
 use self::score::ScoreFilter;
 use self::text::TextClause;
@@ -68,6 +70,7 @@ pub(crate) enum Filter<'a> {
     Rows(Rc<ScoredRows>),
     Score(Rc<ScoreFilter<'a>>),
     Nested(Rc<NestedClause<'a>>),
+    Guarded(Rc<GuardedFilter<'a>>),
     /// The row has a value in a text or vector field.
     HasEntry(Liveness<'a>),
     Not(Box<Filter<'a>>),
@@ -223,6 +226,7 @@ impl<'a> Filter<'a> {
                 filters.iter().flat_map(Self::list_text_clauses).collect()
             }
             Self::Not(filter) => filter.list_text_clauses(),
+            Self::Guarded(filter) => filter.fallible.list_text_clauses(),
             _ => Vec::new(),
         }
     }
@@ -234,6 +238,7 @@ impl<'a> Filter<'a> {
                 filters.iter().map(Self::count_leaves).sum()
             }
             Self::Not(filter) => filter.count_leaves(),
+            Self::Guarded(filter) => filter.fallible.count_leaves(),
             _ => 1,
         }
     }
@@ -263,6 +268,7 @@ impl<'a> Filter<'a> {
             Self::Text(clause) => clause.matches_row(row_id),
             Self::Rows(set) => set.rows.contains_row(row_id),
             Self::Score(filter) => filter.matches_row(row_id),
+            Self::Guarded(filter) => filter.matches_row(row_id),
             Self::Nested(clause) => clause.matches_row(row_id),
             Self::HasEntry(liveness) => liveness.get_entry(row_id).is_some(),
             Self::Not(filter) => !filter.matches_row(row_id),
@@ -286,6 +292,7 @@ impl<'a> Filter<'a> {
                 Self::Attribute(filter) => filter.retain_matches(row_ids),
                 Self::Area(filter) => filter.retain_matches(row_ids),
                 Self::Score(filter) => filter.retain_matches(row_ids),
+                Self::Guarded(filter) => filter.retain_matches(row_ids),
                 Self::Nested(clause) => clause.retain_matches(row_ids),
                 Self::Text(clause) => clause.retain_matches(row_ids),
                 Self::AtLeast {
@@ -354,6 +361,9 @@ impl<'a> Filter<'a> {
             Self::Nested(clause) => score::filter_span_rows(first_block, masks, |row_ids| {
                 clause.retain_matches(row_ids)
             }),
+            Self::Guarded(filter) => score::filter_span_rows(first_block, masks, |row_ids| {
+                filter.retain_matches(row_ids)
+            }),
             Self::Text(clause) => clause.filter_span(first_block, masks),
             Self::Rows(set) => filter_blocks(first_block, masks, |block, mask| {
                 mask & set.rows.get_block_mask(block)
@@ -415,6 +425,7 @@ impl<'a> Filter<'a> {
             Self::Text(_) => 5,
             Self::Nested(_) => 6,
             Self::Score(_) => 7,
+            Self::Guarded(_) => 8,
         }
     }
 }

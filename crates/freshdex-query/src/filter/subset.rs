@@ -86,10 +86,12 @@ impl<'a> SharedConjuncts<'a> {
             })
         };
         use_counts.retain(|&(_, use_count)| use_count > 1);
-        let conjuncts = use_counts
+        let mut conjuncts: Vec<_> = use_counts
             .into_iter()
             .map(compile_conjunct)
             .collect::<Result<_>>()?;
+        // A shared conjunct also sees the rows that the other conjuncts of a filter exclude.
+        conjuncts.retain(|conjunct| !conjunct.filter.can_fail());
         Ok(Self { context, conjuncts })
     }
 
@@ -109,7 +111,7 @@ impl<'a> SharedConjuncts<'a> {
         })?;
         Ok(SubsetFilter {
             shared_indexes,
-            residual: Filter::from_conjuncts(filters),
+            residual: Filter::from_conjuncts(filters).guard_failures(self.context.budget),
         })
     }
 

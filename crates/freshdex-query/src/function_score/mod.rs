@@ -85,7 +85,7 @@ impl<'a> ScoreFunctions<'a> {
             };
             let field_function = function.field_function.clone().filter(|_| script.is_none());
             functions.push(Function {
-                filter,
+                filter: filter.guard_failures(context.budget),
                 weight: function.weight.into(),
                 max_value: match function.field_function {
                     Some((_, FieldFunction::ValueFactor(_))) => f64::MAX,
@@ -130,6 +130,15 @@ impl<'a> ScoreFunctions<'a> {
         self.functions
             .iter()
             .any(|function| function.script.is_some())
+    }
+
+    pub fn has_fallible_filter(&self) -> bool {
+        (self.functions.iter()).any(|function| function.filter.can_fail())
+    }
+
+    pub fn can_fail(&self) -> bool {
+        let has_value = |function: &Function<'_>| function.field_function.is_some();
+        self.has_script() || self.has_fallible_filter() || self.functions.iter().any(has_value)
     }
 
     pub fn estimate_row_nanos(&self) -> u64 {

@@ -111,7 +111,11 @@ impl<'a> TreeBuilder<'a> {
             | Scorer::Script { .. }
             | Scorer::Condition(_)
             | Scorer::Nested(_) => return None,
-            Scorer::Functions { functions, .. } if functions.has_script() => return None,
+            Scorer::Functions { functions, .. }
+                if functions.has_script() || functions.has_fallible_filter() =>
+            {
+                return None;
+            }
             Scorer::Optional { filter, scorer } => Node::Conditional {
                 node: self.convert_scorer(scorer)?.into(),
                 condition: self.convert_filter(filter)?.into(),
@@ -142,7 +146,7 @@ impl<'a> TreeBuilder<'a> {
     /// Returns whether `filter` depends on no leaf other than a [`Leaf::Filter`], so that it can be one.
     fn is_opaque(&self, filter: &Filter<'a>) -> bool {
         match filter {
-            Filter::Text(_) | Filter::Score(_) => false,
+            Filter::Text(_) | Filter::Score(_) | Filter::Guarded(_) => false,
             Filter::Rows(set) => self.find_leaf(&Leaf::Rows(set.clone())).is_none(),
             Filter::And(filters) | Filter::AtLeast { filters, .. } => {
                 filters.iter().all(|filter| self.is_opaque(filter))
@@ -164,6 +168,7 @@ impl<'a> TreeBuilder<'a> {
                 min_score: filter.min_score.into(),
                 node: self.convert_scorer(&filter.scorer)?.into(),
             },
+            Filter::Guarded(filter) => self.convert_filter(&filter.fallible)?,
             Filter::And(filters) if !is_opaque => {
                 let (opaque, mut parts): (Vec<_>, Vec<_>) = filters
                     .iter()
@@ -178,6 +183,8 @@ impl<'a> TreeBuilder<'a> {
                 match_count,
                 filters,
             } if !is_opaque => self.convert_filters(*match_count as usize, filters)?,
+            // A leaf is evaluated on rows that need not match, and a failed filter has no bound.
+            _ if filter.can_fail() => return None,
             _ => Node::Matches(self.add_leaf(Leaf::Filter(filter.clone()))),
         })
     }

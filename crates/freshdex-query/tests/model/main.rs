@@ -19,6 +19,7 @@ mod phases;
 mod random;
 mod requests;
 mod scans;
+mod script_failures;
 mod scripts;
 mod table;
 mod text_scans;

@@ -17,6 +17,9 @@ pub static FILTER_SCRIPT: LazyScript = LazyLock::new(|| {
         "for (def price : doc['price']) { if (price % 3 == 0) return true } doc['category'].empty",
     )
 });
+/// Like [`FILTER_SCRIPT`], but fails on a row without a price.
+pub static FAILING_FILTER_SCRIPT: LazyScript =
+    LazyLock::new(|| compile_script("doc['price'].value % 3 == 0 || doc['category'].empty"));
 pub static SCORE_SCRIPT: LazyScript =
     LazyLock::new(|| compile_script("doc['price'].size() + params.factor * _score"));
 pub static FACTOR_SCRIPT: LazyScript =
