@@ -9,6 +9,7 @@ use crate::characters::{OffsetCursor, count_code_units};
 use crate::definition::{Component, PipelineDefinition};
 use crate::error::{Result, bail};
 use crate::filter::{FilterKind, FixedShingleFilter, Shingles, TokenFilter, compile_filter};
+use crate::pattern::count_compiled_bytes;
 use crate::token::TokenStream;
 use crate::tokenizer::PipelineTokenizer;
 use crate::work::{MAX_WORK, SizeBound, THREAD_WORK, WorkBudget, compute_work_limit};
@@ -20,6 +21,37 @@ const MAX_RETAINED_BYTES: usize = 1 << 20;
 const PARAMETER_WORK: usize = 8;
 /// Texts have the work bound of the next power of two, up to 2 to the power of this count.
 const BOUND_COUNT: usize = 24;
+
+/// Of the compiled patterns of one index's settings, or of one ad hoc analyzer.
+const MAX_COMPILED_PATTERN_BYTES: u64 = 64 << 20;
+
+/// Bounds the memory and the time of the patterns that the calling thread compiles from its creation on.
+pub(crate) struct PatternBudget {
+    end_bytes: u64,
+}
+
+impl PatternBudget {
+    /// For stored definitions, which an earlier release may have accepted and logged operations depend on.
+    pub const UNLIMITED: Self = Self {
+        end_bytes: u64::MAX,
+    };
+
+    pub fn new() -> Self {
+        Self {
+            end_bytes: count_compiled_bytes() + MAX_COMPILED_PATTERN_BYTES,
+        }
+    }
+
+    fn check_limit(&self) -> Result<()> {
+        if count_compiled_bytes() > self.end_bytes {
+            bail!(
+                "the compiled patterns exceed the limit of {MAX_COMPILED_PATTERN_BYTES} bytes; each analyzer has its own \
+                 copy of its patterns, with their repetitions expanded"
+            );
+        }
+        Ok(())
+    }
+}
 
 #[derive(Default)]
 struct Buffers {
@@ -46,6 +78,13 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn compile_definition(definition: &PipelineDefinition) -> Result<Self> {
+        Self::compile_with_budget(definition, &PatternBudget::new())
+    }
+
+    pub(crate) fn compile_with_budget(
+        definition: &PipelineDefinition,
+        pattern_budget: &PatternBudget,
+    ) -> Result<Self> {
         let component_count = definition.list_components().count();
         if component_count > MAX_COMPONENT_COUNT {
             bail!("its {component_count} components exceed the limit of {MAX_COMPONENT_COUNT}");
@@ -61,6 +100,7 @@ impl Pipeline {
             }
         }
         let compile_char_filter = |component: &Component| {
+            pattern_budget.check_limit()?;
             let filter = CharFilter::compile_component(component).map(Arc::new);
             filter.map_err(|error| error.add_context("char_filter", &component.name))
         };
@@ -80,10 +120,12 @@ impl Pipeline {
         let implied_filter =
             (definition.tokenizer.get_type()? == "lowercase").then_some(&lowercase);
         for component in implied_filter.into_iter().chain(&definition.filters) {
+            pattern_budget.check_limit()?;
             let filter = compile_filter(component, &pipeline, &mut budget)
                 .map_err(|error| error.add_context("filter", &component.name))?;
             pipeline.filters.push((component.clone(), filter));
         }
+        pattern_budget.check_limit()?;
         pipeline.compute_bounds();
         pipeline.compilation_work = budget.used as usize;
         Ok(pipeline)

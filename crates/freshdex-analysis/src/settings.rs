@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::definition::{Component, PipelineDefinition};
-use crate::error::{Result, bail};
+use crate::error::{AnalysisError, Result, bail};
 use crate::filter::{MAX_FIXED_SHINGLE_SIZE, Shingles};
 use crate::parameters::{MAX_INTEGER, ParameterValue, Parameters};
-use crate::pipeline::Pipeline;
+use crate::pipeline::{PatternBudget, Pipeline};
 use crate::predefined::{ANALYZER_NAMES, define_analyzer};
 use crate::work::{MAX_WORK, WorkBudget};
 
@@ -161,11 +161,18 @@ impl AnalysisSettings {
     /// Compiles every definition, also those that no analyzer uses.
     fn check_definitions(&self) -> Result<()> {
         let mut budget = WorkBudget::new(4 * MAX_WORK);
+        let pattern_budget = PatternBudget::new();
+        // A failure is not cached, because a stored index can have the same settings.
+        let compile_named = |section, cells: &BTreeMap<String, PipelineCells>, name: &str| {
+            let pipeline = self.compile_pipeline(section, name, &pattern_budget)?;
+            _ = cells[name].pipeline.set(Ok(pipeline.clone()));
+            Ok::<_, AnalysisError>(pipeline)
+        };
         for (&section, definitions) in &self.0.stored.sections {
             for (name, parameters) in definitions {
                 let pipeline = match section {
-                    Section::Analyzer => self.get_analyzer(name)?.clone(),
-                    Section::Normalizer => self.get_normalizer(name)?.clone(),
+                    Section::Analyzer => compile_named(section, &self.0.analyzers, name)?,
+                    Section::Normalizer => compile_named(section, &self.0.normalizers, name)?,
                     _ => {
                         let type_name = parameters.get_text("type");
                         type_name.map_err(|error| error.add_context(section.into(), name))?;
@@ -177,7 +184,7 @@ impl AnalysisSettings {
                             Section::Filter => definition.filters.push(component),
                             _ => definition.tokenizer = component,
                         }
-                        Arc::new(Pipeline::compile_definition(&definition)?)
+                        Arc::new(Pipeline::compile_with_budget(&definition, &pattern_budget)?)
                     }
                 };
                 if budget.charge_work(pipeline.compilation_work).is_err() {
@@ -295,14 +302,26 @@ impl AnalysisSettings {
                 "{kind} [{name:.100}] is neither defined in the index's settings nor a supported predefined one"
             );
         };
-        let result = cell.pipeline.get_or_init(|| {
-            let pipeline = Pipeline::compile_definition(&self.resolve_definition(section, name)?)?;
+        let result = (cell.pipeline)
+            .get_or_init(|| self.compile_pipeline(section, name, &PatternBudget::UNLIMITED));
+        result.as_ref().map_err(Clone::clone)
+    }
+
+    fn compile_pipeline(
+        &self,
+        section: Section,
+        name: &str,
+        pattern_budget: &PatternBudget,
+    ) -> Result<Arc<Pipeline>> {
+        let compile = || {
+            let definition = self.resolve_definition(section, name)?;
+            let pipeline = Pipeline::compile_with_budget(&definition, pattern_budget)?;
             if section == Section::Normalizer {
                 pipeline.check_normalizer()?;
             }
             Ok(Arc::new(pipeline))
-        });
-        (result.as_ref()).map_err(|error| error.clone().add_context(kind, name))
+        };
+        compile().map_err(|error: AnalysisError| error.add_context(section.into(), name))
     }
 }
 

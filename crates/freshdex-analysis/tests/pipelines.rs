@@ -406,3 +406,48 @@ fn every_token_has_a_distinct_storable_term() {
         assert_eq!(encode_term(term), *term);
     }
 }
+
+/// With quadratic time, this would take hours.
+#[test]
+fn unclosed_tags_are_stripped_in_linear_time() {
+    let analyzer = json!({"tokenizer": "keyword", "char_filter": ["html_strip"]});
+    let settings = create_settings(&json!({"analyzer": {"html": analyzer}})).unwrap();
+    let pipeline = settings.get_analyzer("html").unwrap();
+    for tag in ["<a '='", "<a \"=\"", "<a '=' \"=\""] {
+        let text = tag.repeat(500_000) + "'\"<>";
+        let stripped = pipeline
+            .normalize_keyword(&format!("{text}<b c='>'>d"))
+            .unwrap()
+            .0
+            .into_owned();
+        assert!(stripped == text + "d", "{tag}");
+    }
+}
+
+fn define_capture_filter(pattern: &str, analyzer_count: usize) -> Value {
+    let analyzer = json!({"tokenizer": "keyword", "filter": ["capture"]});
+    let analyzers = (0..analyzer_count).map(|index| (index.to_string(), analyzer.clone()));
+    json!({
+        "filter": {"capture": {"type": "pattern_capture", "patterns": vec![pattern; 32]}},
+        "analyzer": Value::from_iter(analyzers),
+    })
+}
+
+/// Visiting each character of the ranges would take minutes.
+#[test]
+fn cases_of_large_ranges_are_folded_quickly() {
+    let pattern = format!("(?iu){}", "[\0-\u{10ffff}]".repeat(400));
+    create_settings(&define_capture_filter(&pattern, 2)).unwrap();
+}
+
+#[test]
+fn compiled_patterns_are_limited_unless_they_are_stored() {
+    let analysis = define_capture_filter("((?:a{0,1000}){19})", 2);
+    let stored = json!({"version": 1, "sections": analysis}).to_string();
+    let stored: AnalysisSettings = serde_json::from_str(&stored).unwrap();
+    let error = create_settings(&analysis).unwrap_err();
+    assert!(error.0.contains("compiled patterns exceed"), "{error}");
+    for name in ["0", "1"] {
+        stored.get_analyzer(name).unwrap();
+    }
+}

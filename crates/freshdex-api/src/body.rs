@@ -55,6 +55,8 @@ pub struct BodyReader {
     worker_permits: Arc<Semaphore>,
     /// The same for [`Self::run_slow_work`].
     slow_worker_permits: Arc<Semaphore>,
+    /// The same for [`Self::run_definition_work`].
+    definition_worker_permits: Arc<Semaphore>,
 }
 
 impl BodyReader {
@@ -67,6 +69,7 @@ impl BodyReader {
             timeout: args.body_timeout,
             worker_permits: Semaphore::new(worker_count).into(),
             slow_worker_permits: Semaphore::new(core_count.div_ceil(2)).into(),
+            definition_worker_permits: Semaphore::new(worker_count).into(),
         }
     }
 
@@ -147,6 +150,15 @@ impl BodyReader {
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         run_on_worker(&self.slow_worker_permits, work).await
+    }
+
+    /// Runs `work`, which may compile analyzers, on a worker thread that no search or write waits for. Its time and memory
+    /// are limited, but do not follow from the size of the request.
+    pub async fn run_definition_work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        run_on_worker(&self.definition_worker_permits, work).await
     }
 }
 

@@ -34,6 +34,7 @@ pub(super) fn strip_markup(
         last_bracket: input.rfind('>').unwrap_or(0),
         last_instruction_end: input.rfind("?>").max(input.rfind("/>")).unwrap_or(0),
         has_unclosed_quote: false,
+        visited_separators: Vec::new(),
     };
     let mut start = 0;
     while let Some(distance) = input[start..]
@@ -70,6 +71,9 @@ struct MarkupScanner<'a> {
     last_bracket: usize,
     last_instruction_end: usize,
     has_unclosed_quote: bool,
+    /// By offset, whether a scan of attributes has passed that `=`. A scan that succeeds consumes its text, so a later
+    /// one that gets there fails like the first.
+    visited_separators: Vec<bool>,
 }
 
 impl MarkupScanner<'_> {
@@ -150,6 +154,11 @@ impl MarkupScanner<'_> {
             let Some(value) = remainder.strip_prefix('=').map(str::trim_start) else {
                 return remainder.strip_prefix('>').or_else(skip_unquoted);
             };
+            self.visited_separators.resize(self.input.len(), false);
+            let offset = self.input.len() - remainder.len();
+            if std::mem::replace(&mut self.visited_separators[offset], true) {
+                return skip_unquoted();
+            }
             text = match value.chars().next() {
                 Some(quote @ ('"' | '\'')) => value[1..].split_once(quote).map(|parts| parts.1),
                 _ => Some(value),

@@ -3,11 +3,13 @@
 //! The matcher backtracks, and charges each step to the text's work budget. So it supports look-around and
 //! backreferences, and all replicas stop a slow pattern at the same step.
 
+mod case_folding;
 mod compiler;
 mod matcher;
 mod parser;
 mod tree;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use self::compiler::Program;
@@ -19,6 +21,19 @@ use crate::parameters::Parameters;
 use crate::work::{SizeBound, WorkBudget};
 
 const MAX_PATTERN_BYTES: usize = 4096;
+/// The sizes that the parts of a compiled pattern count with. They also stand for the time of compiling it.
+const COMPILED_BYTES_PER_TEXT_BYTE: usize = 128;
+const COMPILED_BYTES_PER_INSTRUCTION: usize = 40;
+const COMPILED_BYTES_PER_RANGE: usize = 16;
+
+thread_local! {
+    static COMPILED_BYTES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns the size of all patterns that this thread has compiled.
+pub fn count_compiled_bytes() -> u64 {
+    COMPILED_BYTES.get()
+}
 
 pub struct Pattern {
     root: Node,
@@ -34,9 +49,13 @@ impl Pattern {
             if text.len() > MAX_PATTERN_BYTES {
                 bail!("it exceeds the limit of {MAX_PATTERN_BYTES} bytes");
             }
-            let (root, group_names) =
+            let (root, group_names, range_count) =
                 parse_pattern(text, Flags::parse_names(flags.unwrap_or(""))?)?;
             let program = Program::compile_tree(&root, group_names.len())?;
+            let size_bytes = text.len() * COMPILED_BYTES_PER_TEXT_BYTE
+                + program.instructions.len() * COMPILED_BYTES_PER_INSTRUCTION
+                + range_count * COMPILED_BYTES_PER_RANGE;
+            COMPILED_BYTES.set(COMPILED_BYTES.get() + size_bytes as u64);
             Ok(Self {
                 root,
                 program,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, HirKind};
 
+use super::case_folding::fold_cases;
 use super::tree::{Assertion, CharacterClass, Flags, Node, Subsearch};
 use crate::error::{AnalysisError, Result, bail};
 
@@ -12,8 +13,8 @@ const MAX_REPETITION_COUNT: usize = 1000;
 /// Bounds the memory of a pattern: `\p{L}` has about 700 ranges.
 const MAX_RANGE_COUNT: usize = 50_000;
 
-/// Returns the tree of `text` and the names of its capturing groups.
-pub fn parse_pattern(text: &str, flags: Flags) -> Result<(Node, Vec<String>)> {
+/// Returns the tree of `text`, the names of its capturing groups, and the number of ranges in its classes.
+pub fn parse_pattern(text: &str, flags: Flags) -> Result<(Node, Vec<String>, usize)> {
     let text = match flags.is_literal {
         true => text.chars().map(quote_character).collect(),
         false => replace_quotations(text),
@@ -29,7 +30,7 @@ pub fn parse_pattern(text: &str, flags: Flags) -> Result<(Node, Vec<String>)> {
     if !parser.text.is_empty() {
         bail!("it has an unmatched [)]");
     }
-    Ok((root, parser.group_names))
+    Ok((root, parser.group_names, parser.range_count))
 }
 
 fn quote_character(character: char) -> String {
@@ -54,12 +55,12 @@ fn replace_quotations(mut text: &str) -> String {
     output + text
 }
 
-fn create_range_set(first: char, last: char) -> ClassUnicode {
+pub(super) fn create_range_set(first: char, last: char) -> ClassUnicode {
     ClassUnicode::new([ClassUnicodeRange::new(first, last)])
 }
 
 /// Returns the characters of `content`, which is the content of a bracketed class in the syntax of `regex_syntax`.
-fn look_up_set(content: &str) -> Result<ClassUnicode> {
+pub(super) fn look_up_set(content: &str) -> Result<ClassUnicode> {
     match regex_syntax::parse(&format!("[{content}]")).map(|expression| expression.into_kind()) {
         Ok(HirKind::Class(Class::Unicode(set))) => Ok(set),
         Ok(HirKind::Literal(literal)) => {
@@ -357,23 +358,11 @@ impl<'a> Parser<'a> {
 
     /// Returns the characters from `first` to `last`, in both cases if the flags say so.
     fn fold_range(&self, first: char, last: char) -> ClassUnicode {
-        let mut set = create_range_set(first, last);
-        if self.flags.ignores_case {
-            let domain = create_range_set(
-                '\0',
-                if self.flags.has_unicode_case {
-                    char::MAX
-                } else {
-                    '\x7f'
-                },
-            );
-            let mut folded = set.clone();
-            folded.intersect(&domain);
-            folded.case_fold_simple();
-            folded.intersect(&domain);
-            set.union(&folded);
+        match (self.flags.ignores_case, self.flags.has_unicode_case) {
+            (false, _) => create_range_set(first, last),
+            (true, false) => fold_cases(first, last, '\x7f'),
+            (true, true) => fold_cases(first, last, char::MAX),
         }
-        set
     }
 
     /// Parses an escape sequence such as `\d` after its backslash. Reads nothing if it stands for one character.

@@ -51,11 +51,7 @@ pub async fn analyze_text(request: &mut Request<'_>) -> Result<Response, ApiErro
             &JsonValue::parse_request(decode_text(&body)?)?,
         )?)
     };
-    let output = request
-        .api
-        .body_reader
-        .run_sized_work(usize::MAX, analyze)
-        .await?;
+    let output = request.api.body_reader.run_definition_work(analyze).await?;
     Ok(output.into_response(StatusCode::OK))
 }
 

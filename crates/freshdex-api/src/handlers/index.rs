@@ -33,7 +33,6 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     let permission = IndexPermission::get_current();
     permission.check_name(&name)?;
     let body = std::mem::take(&mut request.body);
-    let size_bytes = body.len();
     let parsed_name = name.clone();
     let templates = request.api.service.get_templates().await?;
     let is_restore = request.parameters.get_flag("restore")?;
@@ -52,7 +51,7 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         Ok(definition)
     };
     let api = request.api;
-    let definition = match api.body_reader.run_sized_work(size_bytes, parse).await {
+    let definition = match api.body_reader.run_definition_work(parse).await {
         // Connectors create their index at every start, and continue only after this error.
         Err(_)
             if api
@@ -243,7 +242,7 @@ pub async fn update_mapping(request: &mut Request<'_>) -> Result<Response, ApiEr
     match request
         .api
         .body_reader
-        .run_sized_work(usize::MAX, validate)
+        .run_definition_work(validate)
         .await?
     {
         Some(change) => request.change_catalog(change).await,
@@ -269,7 +268,7 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
             .map_err(convert_settings_error)?;
         Ok((update, indexes, updated))
     };
-    let (update, indexes, updated) = reader.run_sized_work(usize::MAX, validate).await?;
+    let (update, indexes, updated) = reader.run_definition_work(validate).await?;
     // The coordinator checks one index at a time, which is too late for those before it.
     if indexes.len() > 1 {
         let service = &request.api.service;

@@ -35,11 +35,7 @@ pub async fn put_template(
         Ok(template)
     };
     let change = CatalogChange::PutTemplate {
-        template: request
-            .api
-            .body_reader
-            .run_sized_work(request.body.len(), parse)
-            .await?,
+        template: request.api.body_reader.run_definition_work(parse).await?,
         must_be_new: request.parameters.get_flag("create")?,
     };
     request.change_catalog(change).await
