@@ -1,9 +1,12 @@
 //! Extracts the values of the [hidden fields](crate::schema::nested) of a member, and writes such values as JSON.
 
+mod input_tree;
+
 use std::io::Write;
 
 use smallvec::SmallVec;
 
+use self::input_tree::InputTree;
 use super::{FieldValue, ValueSink, extract_json_values, visit_leaves};
 use crate::json::{JsonValue, write_integer, write_string};
 use crate::operation::SemanticsVersion;
@@ -42,6 +45,60 @@ pub fn append_children<'v, 'a>(
         }
         _ => {}
     }
+}
+
+/// What a child has at the path of an input of a leaf.
+struct LeafMember<'v, 'a> {
+    field_id: FieldId,
+    child_index: u32,
+    input_index: usize,
+    value: &'v JsonValue<'a>,
+}
+
+/// Passes each part of `value` at which an input of `tree` ends to `visit`, through arrays and dotted keys.
+fn visit_members<'s, 'v, 'a>(
+    tree: &mut InputTree<'s>,
+    depth: usize,
+    value: &'v JsonValue<'a>,
+    visit: &mut dyn FnMut(&'s FieldInput, &'v JsonValue<'a>),
+) {
+    tree.list_leaves(depth)
+        .for_each(|input| visit(input, value));
+    visit_keys(tree, depth, value, visit);
+}
+
+/// Like [`visit_members`], without `value` itself.
+fn visit_keys<'s, 'v, 'a>(
+    tree: &mut InputTree<'s>,
+    depth: usize,
+    value: &'v JsonValue<'a>,
+    visit: &mut dyn FnMut(&'s FieldInput, &'v JsonValue<'a>),
+) {
+    match value {
+        JsonValue::Array(elements) => {
+            (elements.iter()).for_each(|element| visit_keys(tree, depth, element, visit))
+        }
+        JsonValue::Object(members) => {
+            (members.iter()).for_each(|(key, value)| follow_key(tree, depth, key, value, visit))
+        }
+        _ => {}
+    }
+}
+
+fn follow_key<'s, 'v, 'a>(
+    tree: &mut InputTree<'s>,
+    depth: usize,
+    key: &str,
+    value: &'v JsonValue<'a>,
+    visit: &mut dyn FnMut(&'s FieldInput, &'v JsonValue<'a>),
+) {
+    let dotted_key = key.split_once('.');
+    let segment = dotted_key.map_or(key, |(segment, _)| segment);
+    tree.visit_subtree(depth, segment, |subtree| match dotted_key {
+        _ if subtree.inputs.is_empty() => {}
+        Some((_, remainder)) => follow_key(subtree, depth + 1, remainder, value, visit),
+        None => visit_members(subtree, depth + 1, value, visit),
+    });
 }
 
 /// Extracts from one member. It skips the values that do not fit their fields.
@@ -107,8 +164,27 @@ impl<'s, 'a> ChildExtractor<'s, 'a> {
                 }
             }
             leaf_inputs.sort_unstable();
-            for inputs in leaf_inputs.chunk_by(|left, right| left.0 == right.0) {
-                self.extract_leaf(inputs, path.len(), &children)?;
+            let mut tree = InputTree::new(leaf_inputs.iter().map(|leaf| &self.inputs[leaf.1]));
+            let mut members = Vec::new();
+            for (child_index, child) in (0..).zip(&children) {
+                visit_members(&mut tree, path.len(), child.value, &mut |input, value| {
+                    members.push(LeafMember {
+                        field_id: input.field_id - 1,
+                        child_index,
+                        input_index: (self.inputs.element_offset(input))
+                            .expect("the tree has only inputs of the member"),
+                        value,
+                    });
+                });
+            }
+            members.sort_by_key(|member| (member.field_id, member.child_index, member.input_index));
+            for members in members.chunk_by(|left, right| left.field_id == right.field_id) {
+                let start = leaf_inputs.partition_point(|leaf| leaf.0 < members[0].field_id);
+                let end = leaf_inputs.partition_point(|leaf| leaf.0 <= members[0].field_id);
+                self.extract_leaf(&leaf_inputs[start..end], path.len(), &children, members)?;
+            }
+            if !leaf_inputs.is_empty() {
+                self.budget.charge_value(0, 0)?;
             }
             objects.push((path, children));
         }
@@ -119,12 +195,13 @@ impl<'s, 'a> ChildExtractor<'s, 'a> {
         self.schema.get_field(input.field_id).get_child_role()
     }
 
-    /// `inputs` has the leaf and the index of each input of its owners.
+    /// `inputs` has the leaf and the index of each input of its owners. `members` are in the order of the children.
     fn extract_leaf(
         &mut self,
         inputs: &[(FieldId, usize)],
         depth: usize,
         children: &[Child<'_, 'a>],
+        members: &[LeafMember<'_, 'a>],
     ) -> Result<()> {
         let (field_id, first_index) = inputs[0];
         let field = self.schema.get_field(field_id);
@@ -134,15 +211,21 @@ impl<'s, 'a> ChildExtractor<'s, 'a> {
             path: Vec::new(),
             field_id,
         };
-        let mut owners = Vec::with_capacity(children.len());
-        for (index, child) in (0..).zip(children) {
+        let mut owners = Vec::with_capacity(members.len());
+        for members in members.chunk_by(|left, right| left.child_index == right.child_index) {
+            let index = members[0].child_index;
+            let child = &children[index as usize];
             let first_owner = owners.len();
-            for &(_, input_index) in inputs {
+            for &LeafMember {
+                input_index, value, ..
+            } in members
+            {
                 let path = &self.inputs[input_index].path[depth..];
-                visit_leaves(child.value, path, field.kind, &mut |leaf| {
+                visit_leaves(value, &[], field.kind, &mut |leaf| {
                     let push_value = &mut |_, value: FieldValue<'a>| {
                         let is_plain = is_attribute
                             && inputs.len() == 1
+                            && owners.len() == first_owner
                             && child
                                 .value
                                 .find_member(&path[0])
