@@ -298,14 +298,18 @@ impl Runner<'_> {
                 Ok(outcomes) => self.record_outcomes(&mut edits, outcomes),
                 Err(error) => Some(error),
             };
-            let Some(error) = error else { break };
+            let error = match error {
+                Some(error) => error,
+                None if edits.is_empty() => break,
+                None => continue,
+            };
             self.wait_for_retry(error, start_time).await?;
             self.task.progress.lock().retries.bulk += 1;
         }
         Ok(start_time.elapsed())
     }
 
-    /// Keeps only the refused `edits`, and returns the error of one of them.
+    /// Keeps only the `edits` that were refused or have no outcome yet, and returns the error of a refused one.
     fn record_outcomes(
         &self,
         edits: &mut Vec<Arc<Edit>>,
@@ -313,6 +317,7 @@ impl Runner<'_> {
     ) -> Option<ApiError> {
         let mut progress = self.task.progress.lock();
         let mut refusal = None;
+        let unsent_edits = edits.split_off(outcomes.len());
         for (edit, outcome) in std::mem::take(edits).into_iter().zip(outcomes) {
             match outcome {
                 Err(error) if is_refusal(&error) => {
@@ -322,6 +327,7 @@ impl Runner<'_> {
                 outcome => progress.record_outcome(&self.change, &edit.key, outcome),
             }
         }
+        edits.extend(unsent_edits);
         refusal
     }
 
@@ -336,6 +342,7 @@ impl Runner<'_> {
         Ok(index)
     }
 
+    /// Returns the outcomes of as many of the first `edits` as fit in one batch, which is at least one.
     async fn commit_edits(
         &self,
         edits: &[Arc<Edit>],
@@ -360,6 +367,9 @@ impl Runner<'_> {
             let encode = move || {
                 for edit in edits {
                     edit.add_to_batch(&mut batch, &definition.schema, semantics)?;
+                    if batch.is_analysis_large() {
+                        break;
+                    }
                 }
                 Ok(batch)
             };

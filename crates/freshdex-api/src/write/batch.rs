@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use freshdex_analysis::{check_request_work, measure_work};
+use freshdex_analysis::{MAX_WORK, check_request_work, measure_work};
 use freshdex_core::json::JsonError;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, SemanticsVersion};
@@ -144,6 +144,11 @@ impl Batch {
 
     pub fn get_item_count(&self) -> usize {
         self.items.len()
+    }
+
+    /// Returns whether a batch that this node fills itself should end, well before the limit of a request's analysis.
+    pub fn is_analysis_large(&self) -> bool {
+        self.analysis_work >= MAX_WORK
     }
 
     pub fn has_invalid_items(&self) -> bool {
