@@ -35,6 +35,8 @@ pub struct NodeConfig {
     pub freeze_bytes: u64,
     /// Writes are refused while the memtables of all replicas on this node exceed this size.
     pub max_unflushed_bytes: u64,
+    /// Writes to this node's replicas slow down, and are then refused, as the process's heap nears this size.
+    pub max_heap_bytes: u64,
     /// While this node is the coordinator, it admits this many replicas per member.
     pub max_replica_count: usize,
     /// An owner keeps this much of its stream in memory. A standby that is further behind reads the log from the store.
@@ -88,6 +90,7 @@ impl Default for NodeConfig {
             confirms_stored_segments: true,
             freeze_bytes: 128 << 20,
             max_unflushed_bytes: 8 << 30,
+            max_heap_bytes: u64::MAX,
             max_replica_count: MIN_REPLICA_LIMIT,
             max_stream_bytes: 512 << 20,
             max_checkpoint_age: Duration::from_mins(15),

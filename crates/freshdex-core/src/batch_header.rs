@@ -1,22 +1,29 @@
 //! The part of an index's definition that is logged with a batch, because it decides how the batch is applied.
 //!
-//! Encoding: `0xFF` and the header in postcard, before the first operation. A default header is omitted.
+//! Encoding, before the first operation: `0xFE` and the output limit, if there is one; then `0xFF` and the other members,
+//! unless they have their defaults. Both are in postcard.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::IndexDefinition;
 use crate::schema::DeleteRetention;
 use crate::schema::history::SchemaVersion;
 
-/// No operation starts with this byte.
+/// No operation starts with these bytes.
 const MARKER: u8 = 0xFF;
+const OUTPUT_LIMIT_MARKER: u8 = 0xFE;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchHeader {
     /// The version that the operations were encoded with. A shard's version is the highest of its batches.
     pub schema_version: SchemaVersion,
     pub updated_delete_retention: Option<DeleteRetention>,
+    /// A shard refuses the batch's operations once the output of its writes since the last freeze exceeds their allowance
+    /// by this much. It follows the nodes' memory, and is logged from cluster version 5 on.
+    #[serde(skip)]
+    pub output_limit_mib: Option<u32>,
 }
 
 impl BatchHeader {
@@ -24,31 +31,52 @@ impl BatchHeader {
         Self {
             schema_version: definition.schema.get_version(),
             updated_delete_retention: definition.updated_delete_retention,
+            output_limit_mib: None,
         }
     }
 
     /// Returns the header and the operations of `batch`. A malformed header is left to fail as an operation.
     #[inline]
     pub fn split_batch(batch: &[u8]) -> (Self, &[u8]) {
-        let decode_header = |encoded| postcard::take_from_bytes(encoded).ok();
-        batch
-            .strip_prefix(&[MARKER])
-            .and_then(decode_header)
-            .unwrap_or((Self::default(), batch))
+        let (output_limit_mib, batch) = split_section(batch, OUTPUT_LIMIT_MARKER);
+        let (header, operations) = split_section::<Self>(batch, MARKER);
+        let header = Self {
+            output_limit_mib,
+            ..header.unwrap_or_default()
+        };
+        (header, operations)
     }
 
     /// Returns the batch with this header and the concatenated `operation_lists`.
-    pub fn encode_batch(self, operation_lists: &[&Bytes]) -> Bytes {
-        let is_omitted = self == Self::default();
-        if let ([only], true) = (operation_lists, is_omitted) {
+    pub fn encode_batch(mut self, operation_lists: &[&Bytes]) -> Bytes {
+        let mut header = Vec::new();
+        if let Some(limit_mib) = self.output_limit_mib.take() {
+            append_section(&mut header, OUTPUT_LIMIT_MARKER, limit_mib);
+        }
+        if self != Self::default() {
+            append_section(&mut header, MARKER, self);
+        }
+        if let ([only], []) = (operation_lists, &header[..]) {
             return Bytes::clone(only);
         }
-        let header = postcard::to_stdvec(&self).expect("a header has only integers");
-        let mut parts: Vec<&[u8]> = Vec::with_capacity(operation_lists.len() + 2);
-        if !is_omitted {
-            parts.extend([&[MARKER][..], &header]);
-        }
+        let mut parts: Vec<&[u8]> = Vec::with_capacity(operation_lists.len() + 1);
+        parts.push(&header);
         parts.extend(operation_lists.iter().map(|list| &list[..]));
         parts.concat().into()
     }
+}
+
+/// Returns the value after `marker` and the remainder, if `encoded` starts with them.
+#[inline]
+fn split_section<T: DeserializeOwned>(encoded: &[u8], marker: u8) -> (Option<T>, &[u8]) {
+    let section = encoded.strip_prefix(&[marker]);
+    match section.and_then(|section| postcard::take_from_bytes(section).ok()) {
+        Some((value, remainder)) => (Some(value), remainder),
+        None => (None, encoded),
+    }
+}
+
+fn append_section(output: &mut Vec<u8>, marker: u8, value: impl Serialize) {
+    output.push(marker);
+    postcard::to_io(&value, output).expect("a header has only integers");
 }

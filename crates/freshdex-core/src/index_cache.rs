@@ -79,9 +79,12 @@ impl IndexCache {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Takes effect with the next insertion.
     pub fn set_limit_bytes(&self, limit_bytes: u64) {
-        self.lock_state().limit_bytes = limit_bytes;
+        let mut state = self.lock_state();
+        state.limit_bytes = limit_bytes;
+        let evicted_entries = state.evict_entries();
+        drop(state);
+        drop(evicted_entries);
     }
 
     pub fn get_size_bytes(&self) -> u64 {

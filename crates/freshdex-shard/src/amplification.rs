@@ -1,21 +1,29 @@
-//! Bounds what patches write beyond their own size.
+//! Bounds what operations cost beyond their own size.
 //!
 //! Some amplification is inherent: a field is indexed as a whole, so a short title that shares its text field with a
 //! long description causes both to be tokenized. Backpressure cannot stop batches that are already logged, so the
 //! apply path refuses operations itself. The count restarts at each logged freeze, so all replicas refuse the same ones.
+//!
+//! The *excess* bounds the time of rereading and rewriting rows. The *output* bounds the memory: it counts everything that
+//! an operation adds to the memtables and the directory, whichever feature has produced it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 /// A shard refuses operations from this excess until its next freeze, which is due at half of it.
 const MAX_EXCESS_BYTES: u64 = 128 << 20;
 /// A patch may write this multiple of its encoded members, plus [`FREE_BYTES_PER_PATCH`], without any excess.
 const FREE_FACTOR: u64 = 4;
 const FREE_BYTES_PER_PATCH: u64 = 1 << 10;
+/// A freeze is due once the output has reached the limit divided by this, which leaves the rest to the batches in flight.
+const OUTPUT_FREEZE_DIVISOR: u64 = 4;
 
 /// The bytes that patches have written in excess of their allowance since the last freeze. It has one writer.
 #[derive(Default)]
 pub struct Amplification {
     excess_bytes: AtomicU64,
+    /// The sum of each operation's output beyond its allowance. A cheap operation frees nothing, so it only grows.
+    output_bytes: AtomicU64,
+    has_large_output: AtomicBool,
 }
 
 impl Amplification {
@@ -48,11 +56,42 @@ impl Amplification {
         }
     }
 
+    /// Counts the `output_bytes` of an operation of `logged_bytes`, whose batch has `limit_bytes`. The write windows bound
+    /// the logged bytes, and with them the allowance.
+    #[inline]
+    pub fn record_output(&self, logged_bytes: usize, output_bytes: u64, limit_bytes: u64) {
+        let allowance_bytes = 2 * FREE_FACTOR * logged_bytes as u64 + FREE_BYTES_PER_PATCH;
+        let total_bytes = self.output_bytes.load(Ordering::Relaxed)
+            + output_bytes.saturating_sub(allowance_bytes);
+        if output_bytes > allowance_bytes {
+            self.output_bytes.store(total_bytes, Ordering::Relaxed);
+            self.check_freeze_threshold(total_bytes, limit_bytes);
+        }
+    }
+
+    /// Also makes a freeze due, because the batches that have caused the output may have had a higher limit.
+    #[inline]
+    pub fn exceeds_output_limit(&self, limit_bytes: u64) -> bool {
+        let total_bytes = self.output_bytes.load(Ordering::Relaxed);
+        self.check_freeze_threshold(total_bytes, limit_bytes);
+        total_bytes >= limit_bytes
+    }
+
+    #[inline]
+    fn check_freeze_threshold(&self, total_bytes: u64, limit_bytes: u64) {
+        if total_bytes >= limit_bytes / OUTPUT_FREEZE_DIVISOR {
+            self.has_large_output.store(true, Ordering::Relaxed);
+        }
+    }
+
     pub fn needs_freeze(&self) -> bool {
         self.get_excess_bytes() >= MAX_EXCESS_BYTES / 2
+            || self.has_large_output.load(Ordering::Relaxed)
     }
 
     pub fn reset_excess(&self) {
         self.excess_bytes.store(0, Ordering::Relaxed);
+        self.output_bytes.store(0, Ordering::Relaxed);
+        self.has_large_output.store(false, Ordering::Relaxed);
     }
 }

@@ -92,10 +92,15 @@ impl Memtables {
         readers.collect()
     }
 
-    pub fn append_text(&mut self, family_id: FamilyId, entry: EntryId, values: &[&str]) {
-        let totals = self.get_text(family_id).append_entry(entry, values);
+    /// Returns the growth of [`TextMemtableWriter::count_output_bytes`].
+    pub fn append_text(&mut self, family_id: FamilyId, entry: EntryId, values: &[&str]) -> u64 {
+        let writer = self.get_text(family_id);
+        let old_bytes = writer.count_output_bytes();
+        let totals = writer.append_entry(entry, values);
+        let added_bytes = writer.count_output_bytes() - old_bytes;
         let changes = self.text_changes.entry(family_id).or_default();
         changes.appended_totals += totals;
+        added_bytes
     }
 
     /// Must be called when a live entry of a text index is replaced or removed. Other families ignore it.

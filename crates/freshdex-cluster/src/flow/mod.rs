@@ -2,6 +2,7 @@
 
 pub(crate) mod catch_up_pressure;
 pub(crate) mod congestion;
+pub(crate) mod heap_pressure;
 pub(crate) mod pacer;
 pub(crate) mod read_window;
 pub(crate) mod throttle;

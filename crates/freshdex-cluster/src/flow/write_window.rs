@@ -3,7 +3,7 @@
 //! Invariant: the window is closed only at full pressure, at which waiting writes are refused quickly.
 
 /// The bytes in flight per index without pressure, on a node of up to 8 cores. The limit shrinks with pressure, which delays writes gradually.
-const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
+pub(crate) const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
 
 pub(crate) fn compute_window_bytes(pressure: f32) -> usize {
     (MAX_BYTES_IN_FLIGHT * (1.0 - pressure).max(0.0).powi(3)).ceil() as usize

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::write_request::WriteRequest;
 use crate::rpc::{Context, EventSink};
@@ -16,10 +17,14 @@ use crate::rpc::{Context, EventSink};
 /// After a group of this many requests, the next group is collected [`COLLECTION_DELAY`] later.
 const MIN_GROUP_SIZE: usize = 4;
 const COLLECTION_DELAY: Duration = Duration::from_micros(1500);
+/// Together they stand for one write window.
+pub(super) const EXPANSION_PERMIT_COUNT: u32 = 8;
 
 pub(super) struct WriteInbox {
     state: Mutex<InboxState>,
     signal: EventSink<()>,
+    /// Bounds the postings of large requests to all indexes together, which the window of each index does not.
+    pub expansion_permits: Semaphore,
 }
 
 #[derive(Default)]
@@ -33,6 +38,7 @@ impl WriteInbox {
         Self {
             state: Mutex::default(),
             signal,
+            expansion_permits: Semaphore::new(EXPANSION_PERMIT_COUNT as usize),
         }
     }
 

@@ -115,7 +115,7 @@ impl Gateway {
         &self,
         index: &Index,
         operations: Option<Vec<ShardOperations>>,
-        origin: WriteOrigin,
+        mut origin: WriteOrigin,
     ) -> Result<WriteReply> {
         self.coordinator
             .check_health(|diagnosis| diagnosis.refuses_writes)?;
@@ -126,10 +126,15 @@ impl Gateway {
                 .map(|shard| shard.encoded.len())
                 .sum::<usize>();
         let mut credit = self.write_credits.create_credit(Some(index.id));
+        let mut _expansion_permit = None;
         if let Some(operations) = &operations {
             credit.reserve_bytes(size_bytes as u64)?;
             if has_expanding_text(&index.definition.schema, operations) {
-                size_bytes += Box::pin(self.weigh_expansion(index, operations)).await?;
+                let start_time = self.runtime.get_time();
+                let expansion_bytes = Box::pin(self.weigh_expansion(index, operations)).await?;
+                _expansion_permit = Box::pin(self.admit_expansion(expansion_bytes)).await?;
+                size_bytes += expansion_bytes;
+                origin.request_age += self.runtime.get_elapsed(start_time);
             }
         }
         let (reply, receiver) = oneshot::channel();

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::batch_header::BatchHeader;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
 use freshdex_core::{Error, ErrorKind, ShardId, Timestamp};
@@ -19,6 +20,7 @@ use freshdex_runtime::Time;
 
 use super::Gateway;
 use super::catalog_confirmation::CatalogConfirmation;
+use super::expansion::{compute_output_budget, compute_output_limit_mib};
 use super::inbox::InboxCollector;
 use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{IndexState, ShardKey};
@@ -29,10 +31,11 @@ use crate::commit::{
 };
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::view::Routing;
+use crate::flow::heap_pressure::EXHAUSTED_MEMORY_PRESSURE;
 use crate::flow::write_admission::{WaitCause, WriteAdmission};
 use crate::flow::write_window::compute_window_bytes;
 use crate::metrics::{Counter, Stage};
-use crate::replica::request_takeovers;
+use crate::replica::{ReplicaHost, request_takeovers};
 use crate::rpc::Context;
 use crate::timings::TIMINGS;
 
@@ -64,6 +67,7 @@ pub(crate) struct WriteDispatcher {
     inbox: InboxCollector,
     credits: Arc<CreditPool>,
     coordinator: Arc<CoordinatorHost>,
+    replicas: Arc<ReplicaHost>,
     indexes: BTreeMap<IndexId, IndexDispatcher>,
     batch_count: u64,
     /// Requests that the node received before it are refused unless they are committed.
@@ -107,6 +111,7 @@ impl WriteDispatcher {
             inbox: InboxCollector::new(gateway.write_inbox.clone()),
             credits: gateway.write_credits.clone(),
             coordinator: gateway.coordinator.clone(),
+            replicas: gateway.replicas.clone(),
             indexes: BTreeMap::new(),
             batch_count: 0,
             pause_refusal_time: Time::ZERO,
@@ -286,9 +291,11 @@ impl WriteDispatcher {
             }
             index.refuse_requests_for_lost_shards(&self.coordinator.routing.load(), index_state);
             index.refuse_outdated_requests(context.now, index_state);
+            index.refuse_added_data(context, *index_id);
             while is_catalog_confirmed && index.can_dispatch(context, *index_id) {
                 self.batch_count += 1;
-                index.dispatch_batch(context, index_state, self.batch_count);
+                let budget_bytes = compute_output_budget(&context.config, &self.replicas);
+                index.dispatch_batch(context, index_state, self.batch_count, budget_bytes);
                 index.refuse_outdated_requests(context.now, index_state);
             }
             !is_timeout_check_due || !index.queue.is_empty() || !index.batches.is_empty()
@@ -374,6 +381,19 @@ impl IndexDispatcher {
         }
     }
 
+    /// While a node's memory is exhausted, the window holds one request. So only the front of the queue needs a check.
+    fn refuse_added_data(&mut self, context: &Context, index_id: IndexId) {
+        if context.get_publication(index_id).pressure != EXHAUSTED_MEMORY_PRESSURE {
+            return;
+        }
+        while let Some(request) = self.queue.pop_front_if(|request| request.may_add_data()) {
+            request.fail_request(Error::overloaded(
+                "a node with a replica of the index has nearly exhausted its memory, so the index accepts only deletes; \
+                 if this persists, delete data, or add memory or nodes",
+            ));
+        }
+    }
+
     /// Also refuses abandoned ones, and returns those that must be staged again. Requests further back in the queue are
     /// checked when they reach its front.
     fn refuse_outdated_requests(&mut self, now: Time, index: &IndexState) {
@@ -403,7 +423,13 @@ impl IndexDispatcher {
             && context.poll_deadline(self.next_dispatch_time)
     }
 
-    fn dispatch_batch(&mut self, context: &mut Context, index: &IndexState, sequence: u64) {
+    fn dispatch_batch(
+        &mut self,
+        context: &mut Context,
+        index: &IndexState,
+        sequence: u64,
+        output_budget_bytes: u64,
+    ) {
         let Some(first) = self.queue.pop_front() else {
             return;
         };
@@ -428,7 +454,11 @@ impl IndexDispatcher {
                 .list_placements()
                 .map(|(key, _)| (key.shard_id, Payload::Freeze))
                 .collect(),
-            false => concatenate_operations(index, &requests),
+            false => {
+                let output_limit_mib = (context.state.get_cluster_version() >= ClusterVersion::V5)
+                    .then(|| compute_output_limit_mib(output_budget_bytes, index));
+                concatenate_operations(index, &requests, output_limit_mib)
+            }
         };
         let participants: Arc<[_]> = (payloads.iter())
             .map(|&(shard_id, _)| Participant {
@@ -646,8 +676,12 @@ impl IndexDispatcher {
 fn concatenate_operations(
     index: &IndexState,
     requests: &[WriteRequest],
+    output_limit_mib: Option<u32>,
 ) -> Vec<(ShardId, Payload)> {
-    let header = BatchHeader::new(&index.index.definition);
+    let header = BatchHeader {
+        output_limit_mib,
+        ..BatchHeader::new(&index.index.definition)
+    };
     let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
     for request in requests {
         for shard in request.operations.iter().flatten() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshdex_core::operation::OperationResult;
+use freshdex_core::operation::{OperationDecoder, OperationKind, OperationResult};
 use freshdex_core::service::{DISCONNECTION_GRACE_PERIOD, IndexId, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, IndexDefinition, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
@@ -66,6 +66,13 @@ impl WriteRequest {
         !self.is_outdated(&index.index.definition)
             && !self.is_abandoned(now)
             && !self.needs_restaging(index)
+    }
+
+    /// Returns whether the request has an operation other than a delete.
+    pub(super) fn may_add_data(&self) -> bool {
+        (self.operations.iter().flatten())
+            .flat_map(|shard| OperationDecoder::new(&shard.encoded).map_while(Result::ok))
+            .any(|operation| operation.kind != OperationKind::Delete)
     }
 
     pub(super) fn needs_shard(&self, shard_id: ShardId) -> bool {

@@ -636,12 +636,15 @@ impl Replica {
             (None, _) if preload == Some(Ok(())) => ReplicaState::Preloaded,
             (None, _) => ReplicaState::Opening,
         };
+        let heap_pressure = engine.map_or(0.0, |_| self.events.host.get_heap_pressure());
         ReplicaReport {
             key: self.events.key,
             state: self.recovery_meter.add_progress(state),
             applied,
             pressure: match &self.role {
-                Role::Owner(owner) => pressure.max(owner.stream.catch_up_pressure.get_pressure()),
+                Role::Owner(owner) => pressure
+                    .max(owner.stream.catch_up_pressure.get_pressure())
+                    .max(heap_pressure),
                 _ => pressure,
             },
             owner,

@@ -96,6 +96,8 @@ struct Batch<'a> {
     delete_retention: DeleteRetention,
     /// Whether the batch was encoded with an earlier schema than the shard has.
     is_outdated: bool,
+    /// See [`BatchHeader::output_limit_mib`].
+    output_limit_bytes: u64,
     /// The buffers of the current operation.
     arena: Bump,
     payloads: Vec<u8>,
@@ -204,6 +206,8 @@ impl ShardWriter {
                 context,
                 lookahead: Lookahead::new(encoded_operations),
                 is_outdated: header.schema_version < writer.schema.version,
+                output_limit_bytes: (header.output_limit_mib)
+                    .map_or(u64::MAX, |limit_mib| u64::from(limit_mib) << 20),
                 delete_retention: context
                     .definition
                     .resolve_delete_retention(header.updated_delete_retention),

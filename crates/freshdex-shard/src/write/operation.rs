@@ -39,7 +39,19 @@ impl ShardWriter {
                 return Ok(KeyState::Unknown.create_result(status));
             }
         }
-        let old_work = self.rows.analysis_work;
+        if operation.semantics >= SemanticsVersion::V5
+            && (self.shard.amplification).exceeds_output_limit(batch.output_limit_bytes)
+            && !matches!(
+                batch.lookahead.get_finding(item.index),
+                Some(Finding::Evaluated(_))
+            )
+        {
+            batch
+                .refused_keys
+                .insert(operation.key, OperationStatus::Overloaded);
+            return Ok(KeyState::Unknown.create_result(OperationStatus::Overloaded));
+        }
+        let (old_work, old_output_bytes) = (self.rows.analysis_work, self.rows.output_bytes);
         let result = match operation.extension {
             None => self.apply_operation(batch, item)?,
             Some(extension) => self.apply_extension(batch, item, extension)?,
@@ -49,6 +61,12 @@ impl ShardWriter {
             (self.shard.amplification)
                 .record_document(operation.members.get_encoded_bytes(), work_bytes as usize);
         }
+        // The allowance follows from what was logged, never from the result of a script.
+        self.shard.amplification.record_output(
+            operation.members.get_encoded_bytes() + operation.extension.map_or(0, <[u8]>::len),
+            self.rows.output_bytes - old_output_bytes,
+            batch.output_limit_bytes,
+        );
         if result.status.is_refusal() {
             batch.refused_keys.insert(operation.key, result.status);
         }

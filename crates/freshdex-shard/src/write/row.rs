@@ -46,6 +46,8 @@ pub struct RowWriter {
     staged_bytes: usize,
     /// The work of all analyses so far. Its growth during an operation is the same on every replica.
     pub analysis_work: u64,
+    /// The size of all payloads, values, index entries and postings so far. Its growth is the same on every replica too.
+    pub output_bytes: u64,
     cell_buffer: Vec<Cell>,
 }
 
@@ -60,6 +62,7 @@ impl RowWriter {
             pending_entries: Vec::new(),
             staged_bytes: 0,
             analysis_work: 0,
+            output_bytes: 0,
             cell_buffer: Vec::new(),
         }
     }
@@ -200,10 +203,11 @@ impl RowWriter {
                 let texts: SmallVec<[_; 8]> = texts.collect();
                 self.staged_bytes += texts.iter().map(|text| text.len() + 1).sum::<usize>();
                 self.record_removal(index, entry);
-                self.analysis_work += freshdex_analysis::measure_work(|| {
+                let (posting_bytes, work) = freshdex_analysis::measure_work(|| {
                     self.memtables.append_text(index, entry, &texts)
-                })
-                .1;
+                });
+                self.output_bytes += posting_bytes;
+                self.analysis_work += work;
                 self.stage_entry(layout, index, entry);
             }
             FieldTarget::Vector { vectors, index } => {
@@ -338,6 +342,7 @@ impl RowWriter {
             }
         }
         self.changed_indexes.clear();
+        self.output_bytes += self.staged_bytes as u64;
         std::mem::take(&mut self.staged_bytes)
     }
 

@@ -13,6 +13,7 @@ mod large_rows;
 mod memory;
 mod nested;
 mod opening;
+mod output_limit;
 mod packs;
 mod read_costs;
 mod rebuild;

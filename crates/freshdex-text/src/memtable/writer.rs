@@ -33,6 +33,8 @@ pub struct TextMemtableWriter {
     /// The table that `memtable` currently publishes.
     term_table: Arc<TermTable>,
     term_count: usize,
+    /// The total length of the terms that are too long for their slots.
+    long_term_bytes: u64,
     allocator: Allocator,
     totals: EntryTotals,
     token_count: u64,
@@ -52,6 +54,7 @@ impl TextMemtableWriter {
             term_table: Arc::clone(&memtable.term_table.load()),
             memtable,
             term_count: 0,
+            long_term_bytes: 0,
             allocator: Allocator::default(),
             totals: EntryTotals::default(),
             token_count: 0,
@@ -65,6 +68,16 @@ impl TextMemtableWriter {
 
     pub fn get_reader(&self) -> Arc<TextMemtable> {
         Arc::clone(&self.memtable)
+    }
+
+    /// Returns about the size of the memtable. The results of logged operations depend on this value, so its weights are
+    /// part of the format, and must not follow the layout in memory.
+    pub fn count_output_bytes(&self) -> u64 {
+        const BYTES_PER_TERM: u64 = 64;
+        const BYTES_PER_TOKEN: u64 = 4;
+        self.term_count as u64 * BYTES_PER_TERM
+            + self.long_term_bytes
+            + self.token_count * BYTES_PER_TOKEN
     }
 
     /// Indexes the `values` of one entry, and returns its totals. Its version must exceed that of every earlier entry.
@@ -268,6 +281,7 @@ impl TextMemtableWriter {
                             .get_element(self.term_count as u32)
                             .copy_term(slot);
                         self.term_count += 1;
+                        self.long_term_bytes += term.len() as u64;
                         slot
                     });
                 *found_slot = Some(slot);

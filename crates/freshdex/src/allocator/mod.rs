@@ -7,6 +7,7 @@
 //! if much of its heap has become unused, or if memory is short.
 //! `journal/threads.md` and `journal/peak-stages.md` have the measurements.
 
+mod shortage;
 mod thread_cache;
 
 use std::ffi::c_long;
@@ -15,6 +16,8 @@ use std::{io, thread};
 
 use freshdex_runtime::get_process_cpu_time;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
+
+pub use shortage::start_shortage_monitor;
 
 #[global_allocator]
 static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocator;
@@ -103,14 +106,18 @@ fn wait_for_purge(interval: Duration) {
     }
 }
 
+fn purge_freed_memory() {
+    // SAFETY: the call is idempotent. `mi_collect` does nothing on a thread that has not been initialized.
+    unsafe { mi_thread_init() };
+    // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
+    unsafe { mi_collect(true) };
+}
+
 fn spawn_purge_thread(interval: Duration) -> io::Result<()> {
     let run_thread = move || {
-        // SAFETY: the call is idempotent. `mi_collect` does nothing on a thread that has not been initialized.
-        unsafe { mi_thread_init() };
         loop {
             wait_for_purge(interval);
-            // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
-            unsafe { mi_collect(true) };
+            purge_freed_memory();
         }
     };
     thread::Builder::new()

@@ -183,6 +183,13 @@ impl NodeArgs {
         self.api.validate(self.listen)
     }
 
+    /// A `--memory-mib` below the needs of an empty node only makes it read its files from the disk.
+    fn compute_heap_limit(&self) -> u64 {
+        const MIN_HEAP_LIMIT_BYTES: u64 = 512 << 20;
+        (self.api.memory_bytes.max(MIN_HEAP_LIMIT_BYTES))
+            .min(freshdex_cluster::measure_total_memory())
+    }
+
     fn to_config(&self, core_count: NonZeroUsize) -> NodeConfig {
         // The default limits of pending writes suit 8 cores and 8 GiB.
         let capacity = (core_count.get() as u64).min(self.api.memory_bytes >> 30);
@@ -191,6 +198,7 @@ impl NodeArgs {
             duplicates_wal_puts: self.duplicate_wal_puts,
             freeze_bytes: u64::from(self.memtable_mib) << 20,
             max_unflushed_bytes: (self.api.memory_bytes / 4).max(256 << 20),
+            max_heap_bytes: self.compute_heap_limit(),
             max_replica_count: crate::process::compute_replica_limit(self.api.memory_bytes),
             freeze_interval: self.flush_interval,
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
@@ -211,7 +219,9 @@ pub fn run(mut args: NodeArgs, available_core_count: usize) -> anyhow::Result<()
     args.validate_options()?;
     let share_bytes = args.memory_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
     args.api.memory_bytes = share_bytes.min(freshdex_cluster::measure_total_memory());
-    freshdex_core::index_cache::INDEX_CACHE.set_limit_bytes(args.api.memory_bytes / 4);
+    let max_cache_bytes = args.api.memory_bytes / 4;
+    freshdex_core::index_cache::INDEX_CACHE.set_limit_bytes(max_cache_bytes);
+    crate::allocator::start_shortage_monitor(args.compute_heap_limit(), max_cache_bytes)?;
     args.api.response_timeout = args.query_timeout;
     let core_count = args
         .cores

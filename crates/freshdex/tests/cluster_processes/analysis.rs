@@ -130,16 +130,24 @@ async fn bulk_that_expands_beyond_its_limit_is_refused() -> Result<()> {
         "{{\"index\":{{}}}}\n{}\n",
         json!({"title": "a".repeat(10_000)})
     );
-    let failure = client
-        .post_json("/items/_bulk", item.repeat(100))
-        .await
-        .unwrap_err();
+    let response = client.post_json("/items/_bulk", item.repeat(100)).await?;
+    let statuses =
+        Vec::from_iter((0..100).map(|index| &response["items"][index]["index"]["status"]));
+    let applied_count = statuses
+        .iter()
+        .take_while(|status| ***status == 201)
+        .count();
+    assert!((2..70).contains(&applied_count), "{statuses:?}");
     assert!(
-        failure.to_string().contains("send smaller bulks"),
-        "{failure}"
+        statuses[applied_count..]
+            .iter()
+            .all(|status| **status == 429)
     );
-    client.post_json("/items/_bulk", item.repeat(2)).await?;
-    assert_eq!(client.get_json("/items/_count").await?["count"], 2);
+    assert_eq!(
+        client.get_json("/items/_count").await?["count"],
+        applied_count
+    );
+    client.post_json("/items/_flush", "").await?;
 
     // Only the shard sees the text of a script, and refuses the items above its limit.
     let script = format!(
@@ -153,6 +161,33 @@ async fn bulk_that_expands_beyond_its_limit_is_refused() -> Result<()> {
         .await?;
     let get_status = |index: usize| &response["items"][index]["update"]["status"];
     assert_eq!([get_status(0), get_status(99)], [201, 429]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reindex_divides_a_batch_whose_analysis_is_large() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    // The bound of the second filter exceeds the limit of a text, so the gateway analyzes each one.
+    let settings = json!({
+        "analysis.tokenizer.grams": {"type": "ngram", "min_gram": 999, "max_gram": 1000},
+        "analysis.filter.suffix": {"type": "pattern_replace", "pattern": "^(b+)+$"},
+        "analysis.filter.short": {"type": "truncate", "length": 1},
+        "analysis.analyzer.default": {"tokenizer": "grams", "filter": ["short", "suffix"]},
+    });
+    client
+        .send_request(Method::PUT, "/copy", json!({"settings": settings}))
+        .await?;
+    let item = format!(
+        "{{\"index\":{{}}}}\n{}\n",
+        json!({"title": "a".repeat(10_000)})
+    );
+    client.send_request(Method::PUT, "/items", "").await?;
+    client.post_json("/items/_bulk", item.repeat(70)).await?;
+    let body = json!({"source": {"index": "items"}, "dest": {"index": "copy"}});
+    assert_eq!(client.post_json("/_reindex", body).await?["created"], 70);
+    assert_eq!(client.get_json("/copy/_count").await?["count"], 70);
     Ok(())
 }
 

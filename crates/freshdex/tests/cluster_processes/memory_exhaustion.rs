@@ -140,3 +140,73 @@ async fn index_whose_log_exhausts_the_memory_is_quarantined() -> Result<()> {
     cluster.kill_nodes(&[0], CacheFault::Intact).await?;
     restart_until_quarantined(&cluster).await.map(drop)
 }
+
+/// Each row has 4 MB of keywords, which stay in memory.
+#[tokio::test]
+async fn full_heap_refuses_all_writes_but_deletes() -> Result<()> {
+    let (_directory, options) = create_options(1, &["--memory-mib=512"])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let field = json!({"type": "completion", "contexts": [{"name": "shop", "type": "category"}]});
+    let body = json!({"mappings": {"properties": {"suggest": field}}});
+    client.send_request(Method::PUT, "/large", body).await?;
+    let mut row_count = 0;
+    loop {
+        ensure!(row_count < 200, "800 MB of keywords were accepted");
+        let inputs = Vec::from_iter((0..2000).map(|index| format!("{row_count}x{index}")));
+        let source = json!({"suggest": {"input": inputs, "contexts": {"shop": "s".repeat(2000)}}});
+        match (client.post_json(&format!("/large/_doc/{row_count}"), source)).await {
+            Ok(_) => row_count += 1,
+            Err(error) if error.to_string().contains("accepts only deletes") => break,
+            Err(error) => ensure!(error.to_string().contains("429"), "{error}"),
+        }
+    }
+    wait_until(TIMEOUT, async || {
+        Ok(client
+            .send_request(Method::DELETE, "/large/_doc/0", "")
+            .await?)
+    })
+    .await?;
+    check_row_count(&cluster, "large", row_count - 1).await?;
+
+    client.send_request(Method::DELETE, "/large", "").await?;
+    create_index(client).await?;
+    wait_until(TIMEOUT, async || {
+        Ok(write_documents(client, 0..10, 0).await?)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn bulk_with_more_output_than_memory_is_applied_in_parts() -> Result<()> {
+    const ITEM_COUNT: usize = 400;
+    let (_directory, options) = create_options(1, &["--memory-mib=1024"])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let field = json!({"type": "keyword", "index": false, "doc_values": false});
+    let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": {"history": field}}});
+    client.send_request(Method::PUT, "/large", body).await?;
+    let source = json!({"history": "h".repeat(1 << 20)});
+    client.post_json("/large/_doc/0", source).await?;
+    let script = json!({"script": "ctx._source.history += 'e'"});
+    let item = format!("{}\n{script}\n", json!({"update": {"_id": "0"}}));
+    let (mut remaining_count, mut max_applied_count) = (ITEM_COUNT, 0);
+    wait_until(TIMEOUT, async || {
+        let response = (client.post_json("/large/_bulk", item.repeat(remaining_count))).await?;
+        let items = response["items"].as_array().context("items is missing")?;
+        let applied = items.iter().filter(|item| item["update"]["status"] == 200);
+        let applied_count = applied.count();
+        max_applied_count = applied_count.max(max_applied_count);
+        remaining_count -= applied_count;
+        ensure!(remaining_count == 0, "{remaining_count} items are refused");
+        Ok(())
+    })
+    .await?;
+    ensure!(
+        max_applied_count < 260,
+        "{max_applied_count} MiB in one batch"
+    );
+    let source = client.get_json("/large/_source/0").await?;
+    ensure!(source["history"].as_str().map(str::len) == Some((1 << 20) + ITEM_COUNT));
+    Ok(())
+}

@@ -11,7 +11,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use freshdex_core::service::IndexId;
@@ -24,6 +24,8 @@ use super::ReplicaHost;
 use super::quarantine::clear_words_of_other_release;
 use super::storage::cache::{Cache, PersistentWords};
 use super::storage::memory::{MemoryLimit, MemoryUsage};
+use super::storage::pages::count_file_copy_bytes;
+use crate::flow::heap_pressure::compute_heap_pressure;
 
 /// The index of the mark: the result of [`encode_mark`], or 0.
 const MARKED_BYTES: usize = 0;
@@ -133,6 +135,8 @@ struct State {
 pub(super) struct MemoryQuarantine {
     state: Mutex<State>,
     is_exiting: AtomicBool,
+    /// Of the last sample, without the copies of files, which give way to the heap.
+    heap_bytes: AtomicU64,
 }
 
 pub(super) fn get_marker_name(index_id: IndexId) -> String {
@@ -175,6 +179,8 @@ impl MemoryQuarantine {
     }
 
     fn record_sample(&self, now: Time, usage: MemoryUsage) {
+        let heap_bytes = usage.heap_bytes.saturating_sub(count_file_copy_bytes());
+        self.heap_bytes.store(heap_bytes, SeqCst);
         let state = &mut *self.state.lock();
         state.last_usage = Some(usage);
         let cause =
@@ -246,6 +252,14 @@ impl MemoryQuarantine {
 }
 
 impl ReplicaHost {
+    pub(crate) fn get_heap_bytes(&self) -> u64 {
+        self.memory_quarantine.heap_bytes.load(SeqCst)
+    }
+
+    pub(super) fn get_heap_pressure(&self) -> f32 {
+        compute_heap_pressure(self.get_heap_bytes(), self.config.max_heap_bytes)
+    }
+
     /// Returns the account for the jobs of an index. Fails if this node has quarantined it for its memory.
     pub(super) async fn open_allocation_account(
         &self,
