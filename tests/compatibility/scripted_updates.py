@@ -116,7 +116,7 @@ def first = $.offers.stream().findFirst(); $.r = [first.map(o -> o.absent).orEls
 $.r = [[].stream().mapToDouble(x -> x).average().orElse(1) / 2, [].stream().mapToLong(x -> x).max().orElse($.low) * 2]
 def r = []; [1, 1, 2].stream().filter(x -> !r.contains(x)).forEach(x -> r.add(x)); $.r = r
 def r = []; $.q = $.tags.stream().map(t -> r.add(t)).findFirst().get(); $.r = r
-Double d = $.stock; $.q = d; $.p = (Integer) $.price; $.r = [Double.toString($.stock), Float.compare(1e9f, 1000000001)]
+Double d = $.price; $.q = d; $.p = (Integer) $.price; $.r = [Double.toString($.stock), Float.compare(1e9f, 1000000001)]
 $.r = ['ΟΔΟΣ'.equalsIgnoreCase('οδοσ'), 'a,b'.splitOnToken(',') instanceof List, $.tags.each(t -> t)]
 $.r = Long.parseLong($.title)
 $.r = [].stream().findFirst().get()
