@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{Error, Schema};
@@ -69,6 +70,26 @@ impl InlineScript {
             self.params_json = json.to_owned();
         }
         Ok(())
+    }
+
+    /// Refuses a logged script that `semantics` lacks, or to which it can give another result than Painless.
+    pub(super) fn check_semantics(&self, semantics: SemanticsVersion) -> Result<(), Error> {
+        let version = match semantics {
+            SemanticsVersion::V1 | SemanticsVersion::V2 | SemanticsVersion::V3 => {
+                ClusterVersion::V3
+            }
+            SemanticsVersion::V4 => ClusterVersion::V4,
+            SemanticsVersion::V5 => return Ok(()),
+        };
+        if self.script.needs_version_4() {
+            let feature = "a script with a loop, a function, a lambda, [instanceof] or one of the newer methods";
+            version.check_feature(ClusterVersion::V4, feature)?;
+        }
+        (self.script.upgrade_hazards)
+            .find_unmet_requirement(version, &self.params_json)
+            .map_or(Ok(()), |(required_version, feature)| {
+                version.check_feature(required_version, feature)
+            })
     }
 
     /// Returns whether the script may add a field to a dynamic mapping.

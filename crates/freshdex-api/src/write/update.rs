@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, LazyLock};
 
-use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::document::{
     check_document_size, encode_unchecked_document, nest_dotted_keys, read_patch,
     read_rewritten_row, read_versioned_document,
@@ -212,12 +211,7 @@ fn encode_script(
 ) -> Result<(Vec<u8>, Option<Arc<Script>>), SourceError> {
     let script = InlineScript::parse_member(value, item.source)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
-    if script.script.needs_version_4() && item.semantics < SemanticsVersion::V4 {
-        let feature =
-            "a script with a loop, a function, a lambda, [instanceof] or one of the newer methods";
-        (ClusterVersion::V3.check_feature(ClusterVersion::V4, feature))
-            .map_err(|error| SourceError::Item(error.into()))?;
-    }
+    (script.check_semantics(item.semantics)).map_err(|error| SourceError::Item(error.into()))?;
     if options.form == UpdateForm::Mapped && script.may_add_field(schema, item.semantics) {
         return Err(create_prediction_error());
     }

@@ -146,3 +146,67 @@ async fn deletion_that_would_select_other_rows_is_refused() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn unfinished_upgrade_refuses_the_scripts_that_it_would_run_wrongly() -> Result<()> {
+    // Each script has the cluster version that it needs.
+    let scripts = [
+        ("$.putAll(params.dotted)", 3),
+        (
+            "def m = [:]; m.putAll(params.dotted); m.putAll($.box); $.copy = m",
+            4,
+        ),
+        (
+            "for (e in params.dotted.entrySet()) { $.remove(e.key); $.n = e.value }",
+            4,
+        ),
+        (
+            "$.box.entrySet().removeIf(e -> e.value == null); $.remove('n')",
+            4,
+        ),
+        (
+            "$.n = $.list.stream().mapToLong(x -> x).max().orElse(0L)",
+            4,
+        ),
+        ("$.n = $.list.stream().mapToLong(x -> x).max().orElse(0)", 5),
+        ("$.n = $.list.stream().findFirst().map(x -> x).orElse(0)", 5),
+        ("$.same = $.box.keySet().equals($.box.keySet())", 5),
+        (
+            "for (e in new ArrayList($.box.entrySet())) { $.box.remove(e.key); $.box[e.key] = e.value }",
+            5,
+        ),
+        (
+            "def m = ['a': 1]; for (e in m.entrySet()) { m[e.key] = e }",
+            5,
+        ),
+    ];
+    for version in 3..=5 {
+        let flag = format!("--test-max-cluster-version={version}");
+        let (_directory, options) = create_options(1, &[&flag])?;
+        let cluster = Cluster::start(options).await?;
+        let client = &cluster.get_clients()[0];
+        let rows = vec![json!({"box": {"depth": 7}, "list": [1]}); scripts.len()];
+        create_index(client, "shop", json!({}), &rows).await?;
+        for (key, (text, required_version)) in scripts.into_iter().enumerate() {
+            let source = text.replace('$', "ctx._source");
+            let body =
+                json!({"script": {"source": source, "params": {"dotted": {"size.width": 0}}}});
+            match client
+                .post_json(&format!("/shop/_update/{key}"), body)
+                .await
+            {
+                Ok(_) => assert!(version >= required_version, "{version}: {text}"),
+                // The path rule has its own refusal of a dotted key beside a copy of its map.
+                Err(error) if version >= 4 && text.contains("putAll($.box)") => {
+                    assert!(error.to_string().contains("cannot be combined"), "{error}")
+                }
+                Err(error) => assert!(
+                    version < required_version
+                        && error.to_string().contains("needs cluster version"),
+                    "{version}: {text}: {error}"
+                ),
+            }
+        }
+    }
+    Ok(())
+}
