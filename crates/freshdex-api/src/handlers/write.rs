@@ -38,7 +38,7 @@ const WRITE_BLOCK_TYPE: &str = "cluster_block_exception";
 
 /// Fails if `index` has `index.blocks.write`. A commit with an earlier definition fails as outdated.
 async fn check_write_block(api: &Api, index: &Index) -> Result<(), ApiError> {
-    if index.definition.schema.settings.find_value("blocks.write") != Some(true) {
+    if !index.definition.schema.settings.blocks_writes() {
         return Ok(());
     }
     let name = &index.definition.name;

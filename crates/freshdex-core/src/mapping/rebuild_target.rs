@@ -8,13 +8,14 @@ use super::properties::{SchemaBuilder, get_type_name};
 use super::stored_only::is_disabled;
 use super::update::restore_dotted_names;
 use super::{
-    SettingsUpdate, check_mappings_size, create_conflict_error, create_unsupported_error,
-    flatten_settings, nest_dotted_names, parse_optional_body,
+    check_mappings_size, create_conflict_error, create_unsupported_error, flatten_settings,
+    nest_dotted_names, parse_optional_body,
 };
 use crate::json::JsonValue;
+use crate::schema::options::WRITE_BLOCK_KEY;
 use crate::schema::rebuild::FieldStage;
 use crate::schema::{Dynamic, Field, FieldKind};
-use crate::{Error, FieldId, IndexDefinition, Result, Schema};
+use crate::{FieldId, IndexDefinition, Result, Schema};
 
 pub(super) struct RebuildTarget {
     pub schema: Schema,
@@ -127,7 +128,7 @@ fn replace_properties<'a>(mapping: &mut JsonValue<'a>, update: JsonValue<'a>) ->
 }
 
 impl RebuildTarget {
-    /// `request_json` is the body of the request.
+    /// `request_json` is a result of [`super::rebuild_settings::remove_unchanged_settings`].
     pub fn new(definition: &IndexDefinition, request_json: &str) -> Result<Self> {
         let live = &definition.schema;
         let mut schema = Schema {
@@ -142,11 +143,10 @@ impl RebuildTarget {
         {
             match &*key {
                 "settings" => {
+                    // Release 0.3.0 has stored the whole body.
                     let mut settings = flatten_settings(&value)?;
+                    settings.retain(|(key, _)| key != WRITE_BLOCK_KEY);
                     schema.settings = live.settings.take_changes(&mut settings)?;
-                    for (key, value) in settings {
-                        check_unchanged_setting(definition, key, value)?;
-                    }
                 }
                 "mappings"
                     if value
@@ -179,24 +179,6 @@ impl RebuildTarget {
             retired_field_ids,
         })
     }
-}
-
-/// Accepts the other settings of the body that has created the index.
-fn check_unchanged_setting(
-    definition: &IndexDefinition,
-    key: String,
-    value: Option<&JsonValue<'_>>,
-) -> Result<()> {
-    let error = Error::invalid_request(format!(
-        "a rebuild cannot change setting [index.{key:.300}]; omit it, or use [PUT _settings]"
-    ));
-    let json =
-        JsonValue::Object(vec![(key.into(), value.cloned().unwrap_or_default())]).to_string();
-    let updated = SettingsUpdate::parse_body(json.as_bytes())
-        .and_then(|update| update.apply_update(definition));
-    (updated.is_ok_and(|updated| updated == *definition))
-        .then_some(())
-        .ok_or(error)
 }
 
 fn compare_schemas(live: &Schema, target: &Schema) -> Result<(Vec<FieldId>, BTreeSet<FieldId>)> {

@@ -41,7 +41,13 @@ pub struct SchemaSettings {
     pub values: BTreeMap<String, ParameterValue>,
 }
 
+pub(crate) const WRITE_BLOCK_KEY: &str = "blocks.write";
+
 impl SchemaSettings {
+    pub fn blocks_writes(&self) -> bool {
+        self.find_value(WRITE_BLOCK_KEY) == Some(true)
+    }
+
     pub fn find_value<T: std::str::FromStr>(&self, key: &str) -> Option<T> {
         match self.values.get(key)? {
             ParameterValue::Text(text) => text.parse().ok(),

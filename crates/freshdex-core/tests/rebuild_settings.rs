@@ -1,0 +1,91 @@
+//! Settings that change while a rebuild runs.
+
+use freshdex_core::mapping::{RebuildAction, SettingsUpdate, parse_index_definition};
+use freshdex_core::schema::rebuild::RebuildOutcome;
+use freshdex_core::{IndexDefinition, Result};
+use serde_json::{Value, json};
+
+fn create_settings(is_updated: bool) -> Value {
+    let synonyms = if is_updated { "tv, telly" } else { "tv, set" };
+    json!({
+        "blocks.write": is_updated,
+        "max_inner_result_window": if is_updated { 200 } else { 100 },
+        "number_of_replicas": u32::from(is_updated),
+        "analysis.filter.words": {"type": "synonym_graph", "synonyms": [synonyms]},
+    })
+}
+
+fn create_definition() -> IndexDefinition {
+    let body = json!({
+        "settings": create_settings(false),
+        "mappings": {"properties": {"price": {"type": "integer"}}},
+    });
+    parse_index_definition("shop", body.to_string().as_bytes()).unwrap()
+}
+
+fn update_settings(definition: &IndexDefinition, settings: Value) -> IndexDefinition {
+    let update = SettingsUpdate::parse_body(settings.to_string().as_bytes()).unwrap();
+    update.apply_update(definition).unwrap()
+}
+
+fn start_rebuild(settings: Value) -> Result<IndexDefinition> {
+    let body = json!({
+        "settings": settings,
+        "mappings": {"properties": {"price": {"type": "long"}}},
+    });
+    let action = RebuildAction::Start {
+        task_number: 1,
+        request_json: body.to_string(),
+    };
+    create_definition().apply_rebuild_action(&action, 0)
+}
+
+fn complete_rebuild(definition: &IndexDefinition) -> IndexDefinition {
+    let version = definition.schema.pending_mapping.as_ref().unwrap().version;
+    let action = RebuildAction::Complete(version);
+    let completed = definition.apply_rebuild_action(&action, 0).unwrap();
+    let task = completed.schema.rebuild_task.as_ref().unwrap();
+    assert_eq!(task.end, Some((0, RebuildOutcome::Completed)));
+    completed
+}
+
+#[test]
+fn rebuild_keeps_later_changes_of_the_settings_that_its_body_repeats() {
+    let running = start_rebuild(create_settings(false)).unwrap();
+    let updated = update_settings(&running, create_settings(true));
+    assert_eq!(
+        complete_rebuild(&updated).schema.settings,
+        updated.schema.settings
+    );
+}
+
+#[test]
+fn rebuild_installs_the_settings_that_its_body_changes() {
+    let changes = json!({
+        "max_ngram_diff": 3,
+        "analysis.tokenizer.grams": {"type": "ngram", "min_gram": 2, "max_gram": 5},
+        "analysis.filter.words": null,
+    });
+    let completed = complete_rebuild(&start_rebuild(changes.clone()).unwrap());
+    let expected = update_settings(&create_definition(), changes);
+    assert_eq!(completed.schema.settings, expected.schema.settings);
+}
+
+#[test]
+fn rebuild_refuses_to_change_the_write_block() {
+    let error = start_rebuild(json!({"blocks.write": true})).unwrap_err();
+    assert!(error.message.contains("[index.blocks.write]"), "{error}");
+}
+
+#[test]
+fn rebuild_that_stored_its_whole_body_keeps_a_later_write_block() {
+    let mut running = start_rebuild(json!({})).unwrap();
+    let pending = running.schema.pending_mapping.as_mut().unwrap();
+    let mut body: Value = serde_json::from_str(&pending.request_json).unwrap();
+    body["settings"] = create_settings(false);
+    pending.request_json = body.to_string();
+    let changes = json!({"blocks.write": true, "number_of_replicas": 1});
+    let completed = complete_rebuild(&update_settings(&running, changes));
+    let is_blocked = completed.schema.settings.find_value("blocks.write");
+    assert_eq!(is_blocked, Some(true));
+}
