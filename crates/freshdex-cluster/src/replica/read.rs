@@ -76,11 +76,10 @@ impl ReplicaHost {
             }
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
-            let snapshot = self.extend_schema(key, snapshot, schema_version)?;
             if read.retains_snapshots() {
                 self.retain_snapshot(key, timestamp, &snapshot);
             }
-            Ok(snapshot)
+            self.extend_schema(key, snapshot, schema_version)
         };
         let snapshots: Vec<Snapshot> = shard_ids
             .into_iter()

@@ -78,7 +78,7 @@ impl ReplicaHost {
             .get(&key.index_id)
             .map(|state| &state.index.definition.schema);
         match schema.filter(|schema| schema.get_version() >= version) {
-            Some(schema) => snapshot.extend_schema(schema),
+            Some(schema) => snapshot.extend_schema(schema, version),
             None => Err(Error::unavailable(format!(
                 "the node does not have schema version {version} of shard {key:?}"
             ))),

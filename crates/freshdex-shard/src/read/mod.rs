@@ -10,6 +10,7 @@ mod verification;
 
 use std::sync::Arc;
 
+use freshdex_core::schema::history::SchemaVersion;
 use freshdex_core::schema::placeholder::find_placeholder_id;
 use freshdex_core::schema::rebuild::FieldStage;
 use freshdex_core::{EntryId, FieldId, IndexDefinition, Result, RowId, Schema, Version};
@@ -52,10 +53,9 @@ impl Snapshot {
         }
     }
 
-    /// Returns the same rows with `schema`, unless the snapshot has that version or a later one. No row has a value in the
-    /// added fields.
-    pub fn extend_schema(self, schema: &Schema) -> Result<Self> {
-        let version = schema.get_version();
+    /// Returns the same rows with `version` of `schema`, unless the snapshot has that version or a later one. No row has a
+    /// value in the added fields, so `version` must not complete a rebuild that the snapshot precedes.
+    pub fn extend_schema(self, schema: &Schema, version: SchemaVersion) -> Result<Self> {
         if self.get_schema().get_version() >= version {
             return Ok(self);
         }

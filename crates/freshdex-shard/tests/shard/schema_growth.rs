@@ -145,7 +145,9 @@ fn run_history(seed: u64) {
     }
     snapshots.push((standby.get_snapshot().detach_from_shard().unwrap(), sources));
     for (snapshot, sources) in snapshots {
-        let snapshot = snapshot.extend_schema(&newest.schema).unwrap();
+        let snapshot = snapshot
+            .extend_schema(&newest.schema, newest.schema.get_version())
+            .unwrap();
         let rows = read_rows(&snapshot);
         assert!(
             rows.iter()
