@@ -16,7 +16,8 @@ runs *beside* the PUT proves nothing, because the PUT can take effect later. So 
 | `If-Match` on a placeholder, so that a lost object refuses the PUT | Twice the PUTs |
 | The confirmation of a query's view, by all voters | Two round trips and its pacing, and every write would wait for a stalled standby |
 | A majority of the members | Also covers five or more nodes below. On eight nodes it takes 8 messages per segment instead of 2, and two round trips |
-| **The coordinator within its lease, and one node besides it** | Built: one round trip |
+| The coordinator within its lease, and one node besides it | Release 0.3.0: one round trip, but it [lost a write](bugs/0.4.0/rejected-coordinator-loses-write.md) |
+| **The coordinator, after a GET of its lease record** | Built for 0.4.0. All owners share at most 100 GETs a second. The rest of this entry describes 0.3.0 |
 
 An owner that is not the coordinator is that second node itself, so it only asks the coordinator. The coordinator asks its voters, and takes the first answer. In a handover, the next epoch
 exists while the former owner finishes its batches, so the coordinator names the successor, which answers until it starts to seal.
@@ -30,8 +31,8 @@ One segment, two later epochs, two terms, and seals that are lost at any time; u
 | After its lease has ended on its own clock | Safe | Safe | Safe |
 | Before that | **Unsafe** | Safe; on three nodes unless a minority takes over | **Unsafe** if it still reaches a node that does not know |
 
-In the unsafe cases the owner has received exactly the replies of a healthy run, so only a GET or more nodes could tell them apart. [known-issues.md](../docs/known-issues.md#a-lost-write) states that, and a
-simulation shows it on five nodes. The model fails without each of ten conditions: any confirmation, its start after the reply, the decided instead of the durable state, the lease, the successor's answer,
+In the unsafe cases the owner has received exactly the replies of a healthy run, so only a GET or more nodes could tell them apart. A
+simulation showed it on five nodes. The model fails without each of ten conditions: any confirmation, its start after the reply, the decided instead of the durable state, the lease, the successor's answer,
 the limit of one later epoch, the voter's answer, the terms that the owner and a witness know, and a manifest without any later claim.
 
 ## What failed

@@ -1,4 +1,7 @@
 //! Reads and seals the objects of a shared log, once for all takeovers of a node that run together.
+//!
+//! Invariant: they share only segments. Each takeover sees a seal in the store itself, after its claim. The store can lose a
+//! seal, and until the claim, the owner would vote for a segment in its place.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -148,11 +151,14 @@ impl SharedReader {
         let Some(&size_bytes) = self.sizes.get(&sequence).or(cell.get().map(|_| &0)) else {
             return read(0).await;
         };
-        match cell
-            .get_or_try_init(|| async { read(size_bytes).await?.ok_or(None) })
-            .await
-        {
-            Ok(object) => Ok(Some(object.clone())),
+        let mut is_own_read = false;
+        let initialize = || {
+            is_own_read = true;
+            async { read(size_bytes).await?.ok_or(None) }
+        };
+        match cell.get_or_try_init(initialize).await {
+            Ok(object) if is_own_read || object.segment.is_some() => Ok(Some(object.clone())),
+            Ok(_) => read(size_bytes).await,
             Err(error) => error.map_or(Ok(None), Err),
         }
     }
@@ -170,7 +176,20 @@ impl SharedReader {
             SharedObject::decode_object(&self.directory, sequence, &object)
         };
         let cell = self.open_cell(store, sequence);
-        Ok(Some(cell.get_or_try_init(seal).await?.clone()))
+        let mut is_own_seal = false;
+        let initialize = || {
+            is_own_seal = true;
+            seal()
+        };
+        let object = cell.get_or_try_init(initialize).await?;
+        if is_own_seal || object.segment.is_some() {
+            return Ok(Some(object.clone()));
+        }
+        // Concurrent PUTs to one key would conflict.
+        match SharedObject::read_object(store, &self.directory, sequence, 0).await? {
+            Some(object) => Ok(Some(object)),
+            None => seal().await.map(Some),
+        }
     }
 
     /// Never returns [`SharedSlot::Undecided`].

@@ -218,3 +218,51 @@ async fn every_replay_has_the_durable_records_and_the_same_end() {
     }
     assert!(totals.iter().all(|total| *total > 1000), "{totals:?}");
 }
+
+/// The owner confirms the epoch of shard 1 between the two takeovers, and so votes for the segment.
+#[tokio::test(start_paused = true)]
+async fn takeover_trusts_no_seal_of_an_earlier_takeover() {
+    let runtime = Runtime::new(SimulatedEnvironment::new(0, 1.0));
+    let objects = Arc::new(InMemory::new());
+    let store = &Store::new(vec![objects], runtime, Arc::default());
+    let mut log = SharedLogWriter::new("index", 1);
+    let log_directory = get_shared_log_directory("index", log.get_log_id());
+    let directories = ["index/0/wal", "index/1/wal"];
+    let mut writers = directories.map(|path| WalWriter::new(path.to_owned(), 1, Duration::ZERO));
+    let mut now = Duration::ZERO;
+    for (shard_id, writer) in (0..).zip(&mut writers) {
+        writer.set_policy(Duration::ZERO, Repetition::Enabled);
+        while !writer.can_join_shared_log(now) {
+            now += Duration::from_millis(10);
+            writer.append_record(now, Urgency::Immediate, |buffer| buffer.push(0));
+            let segment = writer.poll_segment(now, |_| {}).unwrap();
+            let position = segment.position;
+            segment.upload_segment(store).await;
+            writer.complete_upload(now, position);
+        }
+        let link = log.add_member(now, shard_id, writer);
+        link.upload_segment(store).await;
+    }
+    writers[1].append_record(now, Urgency::Immediate, |buffer| buffer.push(7));
+    let segment = log.close_segment(now, |shard_id, _| {
+        Some(writers[shard_id as usize].close_section(now, now, |_| {}))
+    });
+    let take_over = async |directory| {
+        let ends = EpochEnds::new();
+        let content = read_log(store, directory, LogPosition::START, 2, &ends);
+        let mut content = content.await.unwrap();
+        content.seal_epochs(store).await.unwrap();
+        content
+    };
+
+    let _first_content = take_over(directories[0]).await;
+    assert!(!store.list_objects(&log_directory).await.is_empty());
+    store
+        .delete_objects(std::slice::from_ref(&segment.path))
+        .await;
+    let outcome = segment.upload_segment(store).await;
+    assert!(matches!(outcome, UploadOutcome::Stored));
+
+    let content = take_over(directories[1]).await;
+    assert_eq!(content.list_records().last().unwrap().1[..], [7]);
+}

@@ -7,10 +7,11 @@ use freshdex_core::catalog::CatalogChange;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Health, Index, IndexId, MemberList};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
-use freshdex_runtime::{Pool, Time};
+use freshdex_runtime::Pool;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::deferred_replies::EarlierWrites;
 use super::progress::IndexProgress;
 use super::retention::RetentionChange;
 use super::state_updates::StateUpdate;
@@ -141,18 +142,6 @@ impl Request for Administration {
     }
 }
 
-/// A reply that is sent once every member has adopted `revision` and its catalog is visible, so that the client may
-/// use any node next.
-pub(super) struct DeferredReply {
-    revision: u64,
-    /// It also waits until these indexes' former owners are fenced. One that is no longer a member would log writes with
-    /// the old definition.
-    changed_index_ids: Vec<IndexId>,
-    fencing_deadline: Time,
-    reply: Result<AdministrationReply>,
-    sender: oneshot::Sender<Result<AdministrationReply>>,
-}
-
 impl Coordinator {
     pub(crate) fn administer_cluster(
         &mut self,
@@ -172,6 +161,7 @@ impl Coordinator {
             Administration::ReplaceDefinition { expected, .. }
             | Administration::ReplaceDefinitionOnce { expected, .. } => vec![expected.id],
             Administration::ChangeCatalog { change, .. } => self.list_addressed_indexes(change),
+            Administration::CreateIndex { definition, .. } => self.list_alias_peers(definition),
             _ => Vec::new(),
         };
         let reply = match request {
@@ -271,78 +261,8 @@ impl Coordinator {
             named_index_ids.contains(&index_id)
                 || self.state.find_definition_version(index_id) != Some(version)
         });
-        let changed_index_ids = old_versions.iter().map(|(index_id, _)| *index_id).collect();
-        self.defer_reply(context, changed_index_ids, reply, sender);
-    }
-
-    /// Commits the changes of the state, and then sends `reply`.
-    pub(super) fn defer_reply(
-        &mut self,
-        context: &mut Context,
-        changed_index_ids: Vec<IndexId>,
-        reply: Result<AdministrationReply>,
-        sender: oneshot::Sender<Result<AdministrationReply>>,
-    ) {
-        self.state.revision += 1;
-        if !self.state.has_many_indexes() {
-            self.last_planning_time = Time::ZERO;
-        }
-        self.deferred_replies.push(DeferredReply {
-            revision: self.state.revision,
-            changed_index_ids,
-            fencing_deadline: context.now + context.config.write_timeout * 2,
-            reply,
-            sender,
-        });
-        context.schedule_report(Duration::ZERO);
-    }
-
-    pub(super) fn send_deferred_replies(&mut self, context: &Context) {
-        let catalog_version = self.renewal.get_durable().state.catalog_version;
-        if self.deferred_replies.is_empty()
-            || !self.publisher.is_catalog_visible(context, catalog_version)
-        {
-            return;
-        }
-        let adopted_revision = self.membership.get_adopted_revision();
-        for deferred in std::mem::take(&mut self.deferred_replies) {
-            let is_fenced = deferred
-                .changed_index_ids
-                .iter()
-                .all(|index_id| self.are_former_owners_fenced(*index_id));
-            let is_complete = is_fenced || deferred.reply.is_err();
-            if deferred.revision > adopted_revision
-                || (!is_complete && context.now < deferred.fencing_deadline)
-            {
-                self.deferred_replies.push(deferred);
-            } else if is_complete {
-                drop(deferred.sender.send(deferred.reply));
-            } else {
-                let message = "the change may not be in effect on a shard that has no owner; repeat the request";
-                drop(
-                    deferred
-                        .sender
-                        .send(Err(Error::new(ErrorKind::OutcomeUnknown, message))),
-                );
-            }
-        }
-    }
-
-    pub(super) fn are_former_owners_fenced(&self, index_id: IndexId) -> bool {
-        let index = self.state.indexes.get(&index_id);
-        let Some(index) = index.filter(|index| !index.index.definition.is_deleted) else {
-            return true;
-        };
-        let Some(progress) = self.progress.get(&index_id) else {
-            return false;
-        };
-        let mut shards = progress.shards.iter().zip(&index.shards);
-        shards.all(|(shard, placement)| {
-            shard.has_log_owner(placement)
-                && placement
-                    .owner
-                    .is_some_and(|owner| self.state.members.contains_key(&owner))
-        })
+        let index_ids = old_versions.iter().map(|(index_id, _)| *index_id).collect();
+        self.defer_reply(context, index_ids, EarlierWrites::Visible, reply, sender);
     }
 
     /// Returns whether `current` is known to differ from `earlier` at most in its mapping and its aliases.

@@ -68,6 +68,20 @@ impl Coordinator {
         }
     }
 
+    /// Returns the other indexes that have an alias of `definition`.
+    pub(super) fn list_alias_peers(&self, definition: &IndexDefinition) -> Vec<IndexId> {
+        if definition.aliases.is_empty() {
+            return Vec::new();
+        }
+        let is_peer = |index: &&Index| {
+            let mut aliases = index.definition.aliases.keys();
+            index.definition.name != definition.name
+                && aliases.any(|name| definition.aliases.contains_key(name))
+        };
+        let peers = self.state.list_named_indexes().filter(is_peer);
+        peers.map(|index| index.id).collect()
+    }
+
     pub(super) fn find_named_index(&self, name: &str) -> Result<Index> {
         resolve_name(self.state.list_named_indexes(), name, Access::Read).cloned()
     }

@@ -5,7 +5,8 @@
 //! - A GET of the lease record that returns one of this process's own. It excludes every claim.
 //! - A heartbeat that all other voters grant, if there are any. A voter that has claimed the lease grants none.
 //!
-//! Grants do not exclude the claim of a node that is not a voter. Only the end of the lease does.
+//! Grants do not exclude the claim of a node that is not a voter. Only the end of the lease does. The
+//! [answers to owners](super::epoch_queries) therefore count only the GETs.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub(super) struct Confirmation {
     pending_requests: VecDeque<PendingRequest>,
     /// A round is identified by its start time, which [`LeaseRenewal::start_round`] makes unique.
     confirmed_round: Time,
+    /// The last round that a GET has confirmed.
+    stored_round: Time,
     /// The GETs in flight, in the order of their rounds, and no older than the timeout of a view.
     store_reads: Vec<StoreRead>,
 }
@@ -72,12 +75,18 @@ impl Confirmation {
         });
     }
 
-    /// Starts the rounds that the pending requests need, and passes each confirmed request to `answer_request`.
+    pub(super) fn get_stored_round(&self) -> Time {
+        self.stored_round
+    }
+
+    /// Starts the rounds that the pending requests need, and a GET that follows `awaited_round`. Passes each confirmed
+    /// request to `answer_request`.
     pub(super) fn poll_confirmation(
         &mut self,
         context: &mut Context,
         host: &Arc<CoordinatorHost>,
         renewal: &mut LeaseRenewal,
+        awaited_round: Option<Time>,
         mut answer_request: impl FnMut(&Context, NodeId, &ViewRequest),
     ) {
         let timeout = match renewal.find_granted_round() {
@@ -85,6 +94,10 @@ impl Confirmation {
             None => SOLE_VOTER_VIEW_TIMEOUT,
         };
         self.collect_store_reads(context, renewal, timeout);
+        match awaited_round.filter(|round| *round >= self.stored_round) {
+            Some(round) => self.poll_store_read(context, host, renewal, round),
+            None => (self.store_reads).retain(|read| read.round > self.confirmed_round),
+        }
         let Some(newest) = self.pending_requests.back() else {
             return;
         };
@@ -129,11 +142,12 @@ impl Confirmation {
             let record = StoreTask::take_result(&mut read.task).flatten();
             if record.is_some_and(|record| renewal.has_sent_record(&record)) {
                 self.confirmed_round = self.confirmed_round.max(read.round);
+                self.stored_round = self.stored_round.max(read.round);
             }
             read.task.is_some() && context.get_elapsed(read.start_time) < timeout
         });
         self.store_reads
-            .retain(|read| read.round > self.confirmed_round);
+            .retain(|read| read.round > self.stored_round);
     }
 
     /// Starts a GET, unless one with a later round than `preceding_round` is in flight.

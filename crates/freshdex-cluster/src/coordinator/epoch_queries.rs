@@ -1,24 +1,60 @@
 //! The coordinator's part in the confirmation of an owner's epochs, which follows each PUT of a segment.
+//!
+//! Invariant: an answer waits for a GET that started after the query arrived and returned this coordinator's own lease
+//! record. No other coordinator had assigned an epoch by then, whatever the clocks and the voters say.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use freshdex_runtime::Time;
 
 use super::Coordinator;
 use crate::catalog::NodeId;
 use crate::replica::{EpochMessage, ShardEpochs, Witnesses};
 use crate::rpc::Context;
 
+/// By then the owner has repeated its query, and reads the manifests too.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// In the order of arrival.
+#[derive(Default)]
+pub(super) struct EpochAnswers(VecDeque<PendingAnswer>);
+
+struct PendingAnswer {
+    owner: NodeId,
+    message: EpochMessage,
+    arrival_time: Time,
+    /// The last [round](super::confirmation) that started before the arrival.
+    preceding_round: Time,
+}
+
+impl EpochAnswers {
+    /// Returns the round that a GET must follow to confirm all answers.
+    pub(super) fn find_awaited_round(&self) -> Option<Time> {
+        self.0.back().map(|answer| answer.preceding_round)
+    }
+
+    /// `stored_round` is the last round that the store has confirmed.
+    pub(super) fn send_answers(&mut self, context: &mut Context, stored_round: Time) {
+        let is_confirmed = |answer: &mut PendingAnswer| answer.preceding_round < stored_round;
+        while let Some(answer) = self.0.pop_front_if(is_confirmed) {
+            context.send_directly(answer.owner, answer.message);
+        }
+        let is_expired =
+            |answer: &mut PendingAnswer| context.get_elapsed(answer.arrival_time) >= ANSWER_TIMEOUT;
+        while self.0.pop_front_if(is_expired).is_some() {}
+    }
+}
+
 impl Coordinator {
     /// Judges by the decided state, because a successor can read that from the store before its PUT is confirmed.
     pub(crate) fn answer_epoch_query(
-        &self,
+        &mut self,
         context: &mut Context,
         from: NodeId,
         id: u64,
         epochs: &ShardEpochs,
     ) {
-        if context.lease_now >= self.renewal.get_lease_end(context) {
-            return;
-        }
         let mut successors = BTreeSet::new();
         for &(key, epoch) in epochs {
             match (self.state.find_placement(key))
@@ -29,12 +65,16 @@ impl Coordinator {
                 _ => return,
             }
         }
-        let voters = self.renewal.list_other_voters();
         let witnesses = Witnesses {
             term: self.state.term,
             successors,
-            voters: voters.filter(|_| from == context.node_id).collect(),
+            voters: BTreeSet::new(),
         };
-        context.send_directly(from, EpochMessage::Answer { id, witnesses });
+        self.epoch_answers.0.push_back(PendingAnswer {
+            owner: from,
+            message: EpochMessage::Answer { id, witnesses },
+            arrival_time: context.now,
+            preceding_round: self.renewal.get_last_round(),
+        });
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::Coordinator;
 use super::administration::AdministrationReply;
+use super::deferred_replies::EarlierWrites;
 use super::store_task::StoreTask;
 use crate::rpc::Context;
 
@@ -162,7 +163,12 @@ impl Coordinator {
                         .install_mappings(&merge, result)
                         .map(|()| AdministrationReply::Done);
                     let index_ids = merge.indexes.iter().map(|index| index.id).collect();
-                    self.defer_reply(context, index_ids, reply, merge.sender);
+                    // No earlier write has a value for a field that dynamic mapping adds.
+                    let earlier_writes = match *merge.change {
+                        CatalogChange::AddNewFields { .. } => EarlierWrites::Logged,
+                        _ => EarlierWrites::Visible,
+                    };
+                    self.defer_reply(context, index_ids, earlier_writes, reply, merge.sender);
                 }
                 None => self.mapping_merges.push(merge),
             }
@@ -189,6 +195,13 @@ impl Coordinator {
         for (index, definition) in merge.indexes.iter().zip(result?) {
             if let Some(mut definition) = definition {
                 let current = &self.state.indexes[&index.id].index.definition;
+                if matches!(*merge.change, CatalogChange::AddNewFields { .. }) {
+                    current.check_open()?;
+                    // The gateway refuses the write once it has the current definition.
+                    if current.schema.settings.blocks_writes() {
+                        continue;
+                    }
+                }
                 if current.version != index.definition.version {
                     definition = IndexDefinition {
                         schema: definition.schema,

@@ -7,6 +7,7 @@ mod catalog_changes;
 mod challenge;
 mod collector;
 mod confirmation;
+mod deferred_replies;
 mod departures;
 mod election;
 mod epoch_queries;
@@ -51,11 +52,12 @@ use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
-use self::administration::DeferredReply;
 use self::collector::Collector;
 use self::confirmation::Confirmation;
+use self::deferred_replies::DeferredReply;
 pub(crate) use self::election::Candidate;
 use self::election::Election;
+use self::epoch_queries::EpochAnswers;
 use self::exclusions::Exclusions;
 pub(crate) use self::health::PutTrialRequest;
 use self::health::{HealthModel, Severity};
@@ -137,6 +139,7 @@ pub(crate) struct Coordinator {
     unsteady_index_ids: BTreeSet<IndexId>,
     state_sender: StateSender,
     confirmation: Confirmation,
+    epoch_answers: EpochAnswers,
     publisher: Publisher,
     result_relay: ResultRelay,
     /// By index, a version of its definition after which no setting has changed. An index without one has had no change.
@@ -236,6 +239,7 @@ impl Coordinator {
             updated_deletion_count: 0,
             unsteady_index_ids: BTreeSet::new(),
             confirmation: Confirmation::default(),
+            epoch_answers: EpochAnswers::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
             settings_versions: (state.indexes.iter())
@@ -424,6 +428,7 @@ impl Coordinator {
             self.can_advance_read_timestamp = false;
             self.last_update_time = context.now;
             self.update_pacer.record_message(context.now, interval);
+            self.start_barriers(context);
             self.update_publication(context);
             self.send_deferred_replies(context);
         }
@@ -434,8 +439,10 @@ impl Coordinator {
             context,
             &self.host,
             &mut self.renewal,
+            self.epoch_answers.find_awaited_round(),
             |context, from, request| self.publisher.receive_request(context, from, request),
         );
+        (self.epoch_answers).send_answers(context, self.confirmation.get_stored_round());
         let lease_end = self.renewal.get_lease_end(context);
         let heartbeats = self.take_member_heartbeats(context);
         self.publisher.poll_publisher(

@@ -63,6 +63,8 @@ pub(super) struct ProgressInput<'a> {
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
     pub shards: Vec<ShardProgress>,
+    /// A change of the definition waits for this read timestamp, so idle owners must pass it like a prepare.
+    pub barrier_timestamp: Timestamp,
 }
 
 #[derive(Default)]
@@ -600,6 +602,7 @@ impl IndexProgress {
         let mut next = IndexPublication {
             read_timestamp: limit,
             settled_through: limit,
+            highest_prepare_timestamp: self.barrier_timestamp,
             is_writable: true,
             ..Default::default()
         };

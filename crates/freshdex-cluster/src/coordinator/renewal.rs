@@ -169,10 +169,6 @@ impl LeaseRenewal {
             .filter(|_| is_newest && !self.holder.is_sole_voter())
     }
 
-    pub(super) fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.holder.list_other_voters()
-    }
-
     /// Returns whether `record` is from this process. A clone of its memory writes the same term and holder.
     pub(super) fn has_sent_record(&self, record: &LeaseRecord) -> bool {
         let own = &self.durable.record.value;

@@ -100,7 +100,7 @@ impl Coordinator {
                 .is_unhealthy(context.node_id)
             && self.has_successor(context.now, Severity::Degraded)
         {
-            return Some("the node is unhealthy");
+            return (!self.poll_succession(context)).then_some("the node is unhealthy");
         }
         self.renewal
             .find_resignation_reason(context, self.has_quorum(context))

@@ -33,7 +33,14 @@ impl EarlyLog {
         let listing = list_log(store, &directory, start, &epoch_ends).await;
         let read = read_listed_log(store, &listing, epoch, &epoch_ends);
         let content = read.await.ok()?;
-        (content.find_end() > Some(start) && content.repair_marker.is_none()).then_some(Self {
+        // Another shard's claimant can have written a shared seal, which the store can lose before this claim.
+        let has_unclaimed_seal = content.epochs.iter().any(|read| {
+            read.is_sealed && read.shared_end.is_some() && !epoch_ends.contains_key(&read.end.epoch)
+        });
+        let is_usable = content.find_end() > Some(start)
+            && content.repair_marker.is_none()
+            && !has_unclaimed_seal;
+        is_usable.then_some(Self {
             start,
             epoch_ends,
             listing: Some(listing),

@@ -1,9 +1,8 @@
-//! Asks other nodes whether anybody may have sealed the epochs of a stored segment. From cluster version 4.
+//! Asks other nodes whether anybody may have sealed the epochs of a stored segment. From cluster version 5.
 //!
 //! Invariant: a query starts after the PUT's reply, so no seal preceded the PUT if all of these hold after that:
-//! - The coordinator is within its lease, and has assigned at most one later epoch.
+//! - The store still has the coordinator's lease record, and that coordinator has assigned at most one later epoch.
 //! - The owner of that epoch has not begun to seal. This lets a former owner finish its batches in a handover.
-//! - A node other than the coordinator knows of no later term, unless the coordinator has no voter.
 //!
 //! A node that cannot confirm its part does not answer. See `journal/lost-seals.md`.
 
@@ -52,7 +51,7 @@ pub(crate) struct Witnesses {
     pub term: u64,
     /// The owners of the next epochs, all of which must answer.
     pub successors: BTreeSet<NodeId>,
-    /// One of them must answer. Empty unless the owner is the coordinator.
+    /// Always empty. Release 0.3.0 decodes it.
     pub voters: BTreeSet<NodeId>,
 }
 
@@ -138,7 +137,7 @@ impl EpochConfirmation {
                 let Some(query) = self.queries.get_mut(&id) else {
                     return;
                 };
-                for &node_id in witnesses.successors.union(&witnesses.voters) {
+                for &node_id in &witnesses.successors {
                     let (term, epochs) = (witnesses.term, query.epochs.clone());
                     context.send_message(node_id, EpochMessage::WitnessQuery { id, term, epochs });
                 }
@@ -157,9 +156,6 @@ impl EpochConfirmation {
                     && witnesses.term == term
                 {
                     witnesses.successors.remove(&from);
-                    if witnesses.voters.contains(&from) {
-                        witnesses.voters.clear();
-                    }
                     self.finish_if_confirmed(id);
                 }
             }
@@ -169,9 +165,7 @@ impl EpochConfirmation {
 
     fn finish_if_confirmed(&mut self, id: u64) {
         let is_confirmed = |_: &u64, query: &mut PendingQuery| {
-            (query.witnesses.as_ref()).is_some_and(|witnesses| {
-                witnesses.successors.is_empty() && witnesses.voters.is_empty()
-            })
+            (query.witnesses.as_ref()).is_some_and(|witnesses| witnesses.successors.is_empty())
         };
         for (_, query) in self.queries.extract_if(id..=id, is_confirmed) {
             _ = query.confirmation.send(());

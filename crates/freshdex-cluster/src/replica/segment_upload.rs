@@ -23,10 +23,8 @@ use super::{EventSender, OPERATION_RETRY_DELAY, ReplicaEvent, ReplicaHost};
 /// its batches, whose requests have timed out, and lets later ones commit.
 const SEGMENT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The manifests are read if the other nodes have not confirmed the epochs by then. Writes wait for a silent coordinator
-/// anyway, but not for a silent voter.
+/// The manifests are read if the other nodes have not confirmed the epochs by then.
 const COORDINATOR_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
-const VOTER_ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The epochs of the last segment of a log that several shards write.
 #[derive(Default)]
@@ -110,27 +108,21 @@ async fn confirm_stored_segment(
     let Some((events, _)) = members.first() else {
         return true;
     };
-    let (cluster_version, coordinator) = {
-        let state = host.endpoint.state.load();
-        (state.get_cluster_version(), state.coordinator)
-    };
+    let cluster_version = host.endpoint.state.load().get_cluster_version();
     let read_manifests = async {
         let unconfirmed = list_unconfirmed_members(members, is_pooled).await;
         (unconfirmed.iter()).for_each(|events| events.send_event(ReplicaEvent::Fenced));
         unconfirmed.len() < members.len()
     };
-    if cluster_version < ClusterVersion::V4 {
+    // A coordinator of an earlier release answers on its lease alone.
+    if cluster_version < ClusterVersion::V5 {
         return read_manifests.await;
     }
     let (sender, confirmation) = oneshot::channel();
     let epochs = members.iter().map(|(events, epoch)| (events.key, *epoch));
     events.send_event(ReplicaEvent::ConfirmationNeeded(epochs.collect(), sender));
     let read_after_timeout = async {
-        let timeout = match coordinator == host.endpoint.member.id {
-            true => VOTER_ANSWER_TIMEOUT,
-            false => COORDINATOR_ANSWER_TIMEOUT,
-        };
-        host.runtime.sleep(timeout).await;
+        host.runtime.sleep(COORDINATOR_ANSWER_TIMEOUT).await;
         read_manifests.await
     };
     tokio::select! {
@@ -185,7 +177,8 @@ async fn is_newest_epoch(events: &EventSender, epoch: Epoch) -> Result<bool> {
 /// Fails if the manifest is missing, corrupt or older than `epoch`, because the lost one can have a later claim.
 async fn read_manifest(events: &EventSender, epoch: Epoch) -> Result<Manifest> {
     let (host, key) = (&events.host, events.key);
-    let object = ManifestObject::new(&host.control_store, &host.find_index(key)?, key);
+    let store = host.control_store.with_class(RequestClass::Log);
+    let object = ManifestObject::new(&store, &host.find_index(key)?, key);
     let manifest = object.read_existing_manifest().await?.value;
     let stored_epoch = manifest.epoch;
     if stored_epoch < epoch {

@@ -10,6 +10,7 @@ mod clock_faults;
 mod cluster_state;
 mod containment;
 mod corruption;
+mod definition_changes;
 mod degraded_nodes;
 mod delete_retention;
 mod drains;
@@ -61,6 +62,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The most that the confirmation of an epoch adds to a write: the interval between two GETs, and the slowest GET.
+const MAX_CONFIRMATION_LATENCY: Duration = Duration::from_millis(10 + 30);
 
 fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

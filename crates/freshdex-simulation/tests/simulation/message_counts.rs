@@ -149,7 +149,10 @@ fn idle_indexes_add_few_bytes_to_the_coordination_of_an_active_one() {
         sleep(12 * SECOND).await;
         for _ in 0..3 {
             let gateway = fixture.choose_other_node();
-            let write = timeout(100 * MILLISECOND, send_write(&gateway));
+            let write = timeout(
+                100 * MILLISECOND + crate::MAX_CONFIRMATION_LATENCY,
+                send_write(&gateway),
+            );
             ensure!(write.await == Ok(true), "a write to an idle index is slow");
             sleep(8 * SECOND).await;
         }

@@ -62,7 +62,8 @@ fn lease_gets_of_writes_do_not_grow_with_the_gateways() {
         }
         ensure!(!join_all(writes).await.contains(&false), "a write failed");
         let get_count = get_count.load(Relaxed);
-        ensure!((10..=55).contains(&get_count), "{get_count} GETs");
+        // One series of GETs confirms the catalog, and one the epochs.
+        ensure!((10..=2 * 55).contains(&get_count), "{get_count} GETs");
         Ok(())
     });
 }

@@ -69,7 +69,11 @@ impl Store {
     /// A request is hedged at 1.8 times the median PUT latency: 90 ms when latency is uniform in 20-80 ms.
     pub(super) fn get_schedule(&self, size_bytes: usize) -> AttemptSchedule {
         let median = self.get_median_put_latency();
-        let latency = median.mul_f64(1.8).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+        // With a limit per key, a hedge of a PUT that was merely slow gets a 429.
+        let factor = if self.limits_key_writes { 2.5 } else { 1.8 };
+        let latency = median
+            .mul_f64(factor)
+            .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
         let paced_seconds = self
             .pacing_rate
             .map_or(0.0, |rate| size_bytes as f64 / rate.bytes_per_second);

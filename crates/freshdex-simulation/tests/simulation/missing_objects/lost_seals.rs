@@ -184,10 +184,9 @@ fn owner_that_has_not_learned_of_its_successor_votes_for_no_segment_in_place_of_
     });
 }
 
-/// Until a further reply arrives, the two paused nodes cannot tell this run from one without a fault.
+/// Only the store can tell the two paused nodes that this run has a fault.
 #[test]
-#[should_panic(expected = "lost write")]
-fn known_issue_coordinator_and_a_voter_with_stopped_clocks_vote_in_place_of_a_lost_seal() {
+fn coordinator_and_a_voter_with_stopped_clocks_vote_for_no_segment_in_place_of_a_lost_seal() {
     run_with_layouts(2, 5, &[(10, usize::MAX)], async |fixture| {
         let coordinator = fixture.find_coordinator();
         let mut voters = fixture.list_voters()?;

@@ -1,0 +1,237 @@
+//! Requests that are in flight while the definition of their index changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_cluster::Node;
+use freshdex_core::ErrorKind;
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::{RebuildAction, SettingsUpdate, parse_index_definition};
+use freshdex_core::operation::OperationKind;
+use freshdex_core::query::Query;
+use freshdex_core::search::SearchRequest;
+use freshdex_core::service::{Index, IndexId};
+use freshdex_simulation::catalog_changes::write_rows;
+use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::catalog_versions::{TOPOLOGY, find_coordinator, move_alias};
+use crate::{Fixture, SECOND, run_directed};
+
+const INDEX_NAME: &str = "shop";
+const KEYS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+
+async fn call_node<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    gateway: &NodeHandle,
+    call: impl FnOnce(Arc<Node>) -> F + Send + 'static,
+) -> Result<T> {
+    let result = gateway.call_node(call).await;
+    result.context("the node is running")?
+}
+
+async fn create_index(fixture: &Fixture, shard_count: u32) -> Result<Index> {
+    let body = json!({
+        "settings": {"number_of_shards": shard_count, "number_of_replicas": 0},
+        "mappings": {"properties": {"price": {"type": "integer"}}},
+    });
+    let index = call_node(&fixture.owner, move |node| async move {
+        let definition = parse_index_definition(INDEX_NAME, body.to_string().as_bytes())?;
+        Ok(node.create_index(definition).await?)
+    })
+    .await?;
+    fixture.workload.cluster.wait_until_green().await?;
+    Ok(index)
+}
+
+async fn write_prices(node: Arc<Node>, index: Index) -> Result<()> {
+    let source = json!({"price": 7});
+    Ok(write_rows(&node, &index, OperationKind::Index, &KEYS, &source).await?)
+}
+
+async fn read_sources(node: Arc<Node>) -> Result<Vec<Value>> {
+    let index = node.find_cached_index(INDEX_NAME).await?;
+    let request = SearchRequest::new(Query::MatchAll, KEYS.len() as u32);
+    let hits = node.search(&index, request).await?.hits;
+    let sources = hits.iter().map(|hit| &hit.document.source_json);
+    sources
+        .map(|json| Ok(serde_json::from_slice(json)?))
+        .collect()
+}
+
+async fn update_settings(node: Arc<Node>, settings: Value) -> Result<()> {
+    let update = SettingsUpdate::parse_body(settings.to_string().as_bytes())?;
+    node.update_settings(INDEX_NAME, &update).await?;
+    Ok(())
+}
+
+async fn block_writes(node: Arc<Node>) -> Result<()> {
+    update_settings(node, json!({"blocks.write": true})).await
+}
+
+async fn add_field(node: Arc<Node>) -> Result<()> {
+    let change = CatalogChange::MergeMappings {
+        index_names: vec![INDEX_NAME.to_owned()],
+        mappings_json: json!({"properties": {"color": {"type": "keyword"}}}).to_string(),
+    };
+    Ok(node.change_catalog(change).await?)
+}
+
+async fn rebuild_price(node: Arc<Node>, index_id: IndexId, field_type: &str) -> Result<()> {
+    let mappings = json!({"properties": {"price": {"type": field_type}}});
+    let version = (node.find_index(INDEX_NAME).await?.definition.schema).get_version();
+    let change = CatalogChange::Rebuild {
+        index_id,
+        action: RebuildAction::Start {
+            task_number: version.into(),
+            request_json: json!({"mappings": mappings}).to_string(),
+        },
+        now_millis: 0,
+    };
+    node.change_catalog(change).await?;
+    while !(node.find_index(INDEX_NAME).await?.definition.schema).has_replacement_after(version) {
+        sleep(SECOND / 100).await;
+    }
+    Ok(())
+}
+
+fn hold_segments(fixture: &Fixture, duration: Duration) {
+    (fixture.workload.cluster.store).add_rule(duration, |request| {
+        (request.object_kind == ObjectKind::Segment && request.method == Method::Put)
+            .then_some(StoreFault::Hold)
+    });
+}
+
+#[test]
+fn change_is_acknowledged_only_after_earlier_writes_are_visible() {
+    run_directed(16, TOPOLOGY, async |fixture| {
+        let index = create_index(fixture, 3).await?;
+        hold_segments(fixture, SECOND);
+        let write = (fixture.owner).call_node(|node| write_prices(node, index));
+        sleep(SECOND / 10).await;
+        let gateway = fixture.choose_other_node();
+        match fixture.seed % 4 {
+            0 => call_node(&gateway, block_writes).await?,
+            1 => call_node(&gateway, add_field).await?,
+            2 => move_alias(&gateway, INDEX_NAME).await?,
+            _ => {
+                let settings = json!({"history_retention": "1d"});
+                call_node(&gateway, |node| update_settings(node, settings)).await?
+            }
+        }
+        let row_count = call_node(&fixture.choose_other_node(), read_sources)
+            .await?
+            .len();
+        (write.await.context("the node is running")?).context("incomplete schedule")?;
+        ensure!(
+            row_count == KEYS.len(),
+            "stale answer: {row_count} rows after the change, and more later"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn change_fails_while_an_earlier_write_stays_undecided() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let index = create_index(fixture, 3).await?;
+        hold_segments(fixture, 40 * SECOND);
+        drop((fixture.owner).call_node(|node| write_prices(node, index)));
+        sleep(SECOND / 10).await;
+        let result = call_node(&fixture.choose_other_node(), block_writes).await;
+        let kind = (result.err()).and_then(|error| error.downcast::<freshdex_core::Error>().ok());
+        let kind = kind.map(|error| error.kind);
+        ensure!(kind == Some(ErrorKind::OutcomeUnknown), "{kind:?}");
+        sleep(20 * SECOND).await;
+        call_node(&fixture.choose_other_node(), block_writes).await
+    });
+}
+
+#[test]
+fn change_of_an_idle_index_does_not_wait_for_the_backoff_of_its_owners() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        create_index(fixture, 3).await?;
+        sleep(60 * SECOND).await;
+        let start_time = Instant::now();
+        call_node(&fixture.choose_other_node(), block_writes).await?;
+        let duration = start_time.elapsed();
+        ensure!(duration < SECOND / 2, "the change took {duration:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn write_that_precedes_a_block_adds_no_field_after_it() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let index = create_index(fixture, 1).await?;
+        call_node(&fixture.owner, block_writes).await?;
+        call_node(&fixture.choose_other_node(), move |node| async move {
+            let (mut schema, mut new_fields) = (index.definition.schema.clone(), Vec::new());
+            schema.add_fields_of(&JsonValue::parse_text(r#"{"color":1}"#)?, &mut new_fields)?;
+            node.add_new_fields(index.id, vec![new_fields]).await?;
+            let schema = &node.find_index(INDEX_NAME).await?.definition.schema;
+            ensure!(
+                schema.find_field("color").is_none(),
+                "a refused write has changed the mapping"
+            );
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn search_that_is_delayed_across_a_rebuild_returns_whole_sources() {
+    run_directed(8, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let index = create_index(fixture, 2).await?;
+        let (coordinator, index_id) = (find_coordinator(cluster)?, index.id);
+        call_node(&coordinator, |node| write_prices(node, index)).await?;
+        // The shards adopt the result only with their next batch, so the search must extend its snapshots.
+        call_node(&coordinator, move |node| {
+            rebuild_price(node, index_id, "long")
+        })
+        .await?;
+        let status = cluster.wait_until_green().await?;
+        let shards = status
+            .shards
+            .iter()
+            .filter(|shard| shard.index == INDEX_NAME);
+        let owners = Vec::from_iter(shards.filter_map(|shard| shard.owner.clone()));
+        let mut others = cluster.list_gateways();
+        others.retain(|node| !node.is_coordinator());
+        let position = (others.iter())
+            .position(|node| owners.contains(&node.process.machine.to_string()))
+            .context("incomplete schedule: the coordinator owns both shards")?;
+        let owner = others.remove(position);
+        let hold_duration = SECOND * 13 / 10;
+        let hold_end = Instant::now() + hold_duration;
+        cluster.network.add_fault(
+            &[others[0].process.machine],
+            &[owner.process.machine],
+            LinkFault::Hold,
+            hold_duration,
+        );
+        let search = others[0].call_node(read_sources);
+        sleep(SECOND / 10).await;
+        call_node(&coordinator, move |node| {
+            rebuild_price(node, index_id, "double")
+        })
+        .await?;
+        ensure!(
+            Instant::now() < hold_end,
+            "incomplete schedule: the rebuild is late"
+        );
+        let sources =
+            (search.await.context("the node is running")?).context("incomplete schedule")?;
+        ensure!(
+            sources == vec![json!({"price": 7}); KEYS.len()],
+            "wrong answer: {sources:?}"
+        );
+        Ok(())
+    });
+}
