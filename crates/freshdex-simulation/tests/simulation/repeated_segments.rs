@@ -125,7 +125,8 @@ fn repetition_hides_slow_puts_from_acknowledgements() {
             );
             let is_delay_expected = slow_fraction > 0.0 && !repeats_wal_segments;
             ensure!(
-                (p95 > SECOND * 11 / 100 + crate::MAX_CONFIRMATION_LATENCY) == is_delay_expected,
+                (p95 > SECOND * 11 / 100 + crate::MAX_CONFIRMATION_LATENCY / 2)
+                    == is_delay_expected,
                 "the p95 is {p95:?}"
             );
             Ok(())
