@@ -35,6 +35,16 @@ def normalize_error(error: Json, is_search: bool) -> Json:
     return error["type"] if error["type"] in significant_types and not is_search else "other"
 
 
+def sort_tied_options(options: list[Json]) -> list[Json]:
+    """Keeps the order of a suggester's options, except among equal scores, which rounding errors order."""
+    ties: list[list[Json]] = []
+    for option in options:
+        if not ties or not math.isclose(ties[-1][-1]["score"], option["score"], rel_tol=SCORE_TOLERANCE):
+            ties.append([])
+        ties[-1].append(option)
+    return [option for tie in ties for option in sorted(tie, key=lambda option: option["text"])]
+
+
 def normalize_value(value: Json, is_search: bool, compares_scores: bool) -> Json:
     if isinstance(value, list):
         return [normalize_value(element, is_search, compares_scores) for element in value]
@@ -54,8 +64,7 @@ def normalize_value(value: Json, is_search: bool, compares_scores: bool) -> Json
             # OpenSearch lists them in the order of a hash table.
             result[name] = sorted(member)
         elif name == "options" and member and "score" in member[0] and "freq" not in member[0]:
-            # Rounding errors order the equal scores of a `phrase` suggester.
-            result[name] = sorted(member, key=lambda option: option["text"])
+            result[name] = sort_tied_options(member)
         elif name == "_seq_no":
             # Difference "`_seq_no`, `_primary_term`": conditional writes test the values.
             result[name] = "present"

@@ -4,7 +4,7 @@ A history is the writes of one `_id`, in rounds. A round is a single request, an
 a bulk that all histories of the index share. Each item's status, result and source are compared, and after each round
 the rows and the hits of `term` and `exists` queries. A history ends at its first difference.
 
-Freshdex may refuse a script that mixes spellings, and an item with a repeatable error. OpenSearch does not receive
+Freshdex may refuse a script that mixes spellings, and very few items with 429. OpenSearch does not receive
 those, so the comparison of the rows shows that they have changed nothing. An item that fails on both
 servers may have different errors. These documented rules are applied:
 
@@ -49,6 +49,8 @@ ROUND_COUNT = 4
 OBJECT_NAMES = "abcdf"
 ALL_FIELDS = [f"{name}.{suffix}" for name in OBJECT_NAMES for suffix in FIELD_SUFFIXES]
 MAX_PRINTED_MISMATCHES = 20
+# An index gets about 650 items, from one client.
+MAX_OVERLOADED_ITEMS_PER_INDEX = 2
 
 
 @dataclass(frozen=True)
@@ -260,8 +262,8 @@ class IndexTest:
 
     def is_allowed_refusal(self, write: Write, outcome: Outcome) -> bool:
         error = json.dumps(outcome.error)
-        if outcome.status == 429 or "concurrent_modification_exception" in error:
-            self.counts["repeatable errors"] += 1
+        if outcome.status == 429 and self.counts["items with 429"] < MAX_OVERLOADED_ITEMS_PER_INDEX:
+            self.counts["items with 429"] += 1
         elif outcome.status == 400 and write.item.spelling == Spelling.MIXED:
             self.counts["refused mixed scripts"] += 1
         elif "strict_dynamic_mapping_exception" in error and self.has_undeclared_null(write):
