@@ -15,7 +15,9 @@ from servers import Connection, Json, Request, Response, reserve_port
 
 OLD_BINARY = Path(os.environ["FRESHDEX_RELEASE_BINARY"])
 NEW_BINARY = Path(os.environ["FRESHDEX_BINARY"])
-OLD_VERSION, NEW_VERSION = 3, 4
+OLD_VERSION, NEW_VERSION = int(os.environ["FRESHDEX_RELEASE_CLUSTER_VERSION"]), 5
+# The cluster version that adds analysis settings and closed indexes.
+ANALYSIS_VERSION = 4
 NODES = range(3)
 ROW_COUNT = 60
 TIMEOUT_SECONDS = 90
@@ -192,7 +194,7 @@ class UpgradeTest(unittest.TestCase):
                 self.assertEqual(self.read_answers(reader, index), expected, f"{index} through node {reader}")
 
     def check_new_definitions(self, node: int, is_supported: bool) -> None:
-        """Sends each kind of change that needs the new cluster version."""
+        """Sends each kind of change that needs ANALYSIS_VERSION."""
         german = {"type": "text", "analyzer": "german"}
         mappings = {"properties": {"title": german}}
         self.send_request(node, "PUT", "/german", {"mappings": {"dynamic_templates": [{"all": {"mapping": german}}]}})
@@ -208,7 +210,7 @@ class UpgradeTest(unittest.TestCase):
             if is_supported:
                 self.require_success(node, *request)
             else:
-                self.assertIn(f"needs cluster version {NEW_VERSION}", str(self.send_request(node, *request)))
+                self.assertIn(f"needs cluster version {ANALYSIS_VERSION}", str(self.send_request(node, *request)))
 
     def test_rolling_upgrade_keeps_every_guarantee(self) -> None:
         self.check_requests(0)
@@ -219,7 +221,8 @@ class UpgradeTest(unittest.TestCase):
         first, last = (node for node in NODES if node != old_coordinator)
         self.replace_node(first, NEW_BINARY)
         self.check_requests(first)
-        self.check_new_definitions(first, is_supported=False)
+        if OLD_VERSION < ANALYSIS_VERSION:
+            self.check_new_definitions(first, is_supported=False)
         self.replace_node(first, OLD_BINARY, signal.SIGKILL)
         for node in [first, old_coordinator]:
             self.replace_node(node, NEW_BINARY)
