@@ -5,6 +5,7 @@
 //! its inputs. The row evaluator validates the merge of two points.
 
 pub mod completion;
+mod input_tree;
 pub mod nested;
 mod options;
 mod pending;
@@ -12,8 +13,8 @@ mod pending;
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+use self::input_tree::InputTree;
 use self::nested::ChildExtractor;
 use self::options::emit_values;
 pub(crate) use self::pending::{check_pending_dotted_key, check_with_pending_dotted_keys};
@@ -195,7 +196,7 @@ fn extract_json_member<'a>(
     sink: &mut ValueSink<'_, 'a>,
 ) -> Result<bool> {
     let root = JsonValue::parse_text(json)?;
-    let mut inputs = SmallVec::<[&FieldInput; 8]>::new();
+    let mut inputs = InputTree::new([]);
     let mut has_children = false;
     for input in member
         .inputs
@@ -204,11 +205,11 @@ fn extract_json_member<'a>(
     {
         match schema.get_field(input.field_id).get_child_role() {
             Some(_) => has_children = true,
-            None => inputs.push(input),
+            None => inputs.push_input(input),
         }
     }
     let has_unmapped_part =
-        extract_json_values(schema, &member.name, &inputs, 0, &root, semantics, sink)?;
+        extract_json_values(schema, &member.name, &mut inputs, 0, &root, semantics, sink)?;
     if has_children {
         ChildExtractor {
             schema,
@@ -325,7 +326,16 @@ fn visit_fitting_values(
                 budget,
                 push_value: &mut sink,
             };
-            extract_json_values(schema, "", &[input], depth, leaf, semantics, sink).ok();
+            extract_json_values(
+                schema,
+                "",
+                &mut InputTree::new([input]),
+                depth,
+                leaf,
+                semantics,
+                sink,
+            )
+            .ok();
         });
         if budget.is_exceeded() {
             break;
@@ -406,19 +416,19 @@ impl<'a> ValueSink<'_, 'a> {
 fn extract_json_values<'a>(
     schema: &Schema,
     name: &str,
-    inputs: &[&FieldInput],
+    tree: &mut InputTree<'_>,
     depth: usize,
     value: &JsonValue<'a>,
     semantics: SemanticsVersion,
     sink: &mut ValueSink<'_, 'a>,
 ) -> Result<bool> {
-    let Some(first_input) = inputs.first() else {
+    let Some(&first_input) = tree.inputs.first() else {
         return Ok(true);
     };
     let mut has_unmapped_part = false;
     let text = match value {
         JsonValue::Null => {
-            for input in inputs.iter().filter(|input| input.path.len() == depth) {
+            for input in tree.list_leaves(depth) {
                 let field = schema.get_field(input.field_id);
                 let value = coerce_null_value(field, sink.budget);
                 sink.push_coerced(schema, input.field_id, value)?;
@@ -442,32 +452,25 @@ fn extract_json_values<'a>(
         {
             for value in elements {
                 has_unmapped_part |=
-                    extract_json_values(schema, name, inputs, depth, value, semantics, sink)?;
+                    extract_json_values(schema, name, tree, depth, value, semantics, sink)?;
             }
             return Ok(has_unmapped_part);
         }
         JsonValue::Object(members) if first_input.path.len() > depth => {
             for (key, value) in members {
                 let first_segment = key.split('.').next().unwrap_or_default();
-                let is_below_key = |input: &&FieldInput| {
-                    input
-                        .path
-                        .get(depth)
-                        .is_some_and(|name| name == first_segment)
-                };
-                let children: SmallVec<[&FieldInput; 8]> =
-                    inputs.iter().copied().filter(is_below_key).collect();
-                if !children.is_empty() && first_segment != key {
-                    return Err(create_dotted_key_error(key));
-                }
-                has_unmapped_part |=
-                    extract_json_values(schema, key, &children, depth + 1, value, semantics, sink)?;
+                has_unmapped_part |= tree.visit_subtree(depth, first_segment, |subtree| {
+                    if !subtree.inputs.is_empty() && first_segment != key {
+                        return Err(create_dotted_key_error(key));
+                    }
+                    extract_json_values(schema, key, subtree, depth + 1, value, semantics, sink)
+                })?;
             }
             return Ok(has_unmapped_part);
         }
         _ if first_input.path.len() > depth => return Err(create_object_error(name)),
         JsonValue::Object(_)
-            if let [input] = inputs
+            if let [input] = tree.inputs[..]
                 && let field = schema.get_field(input.field_id)
                 && let Some(options) = &field.get_options().completion =>
         {
@@ -494,8 +497,8 @@ fn extract_json_values<'a>(
         JsonValue::Number(text) => Cow::Borrowed(*text),
         JsonValue::String(text) => text.clone(),
     };
-    sink.budget.charge_value(text.len(), inputs.len())?;
-    for input in inputs {
+    sink.budget.charge_value(text.len(), tree.inputs.len())?;
+    for input in &tree.inputs {
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
             (JsonValue::Number(_), FieldKind::Date) => {

@@ -1,12 +1,10 @@
 //! Extracts the values of the [hidden fields](crate::schema::nested) of a member, and writes such values as JSON.
 
-mod input_tree;
-
 use std::io::Write;
 
 use smallvec::SmallVec;
 
-use self::input_tree::InputTree;
+use super::input_tree::InputTree;
 use super::{FieldValue, ValueSink, extract_json_values, visit_leaves};
 use crate::json::{JsonValue, write_integer, write_string};
 use crate::operation::SemanticsVersion;
@@ -246,7 +244,7 @@ impl<'s, 'a> ChildExtractor<'s, 'a> {
                     extract_json_values(
                         self.schema,
                         "",
-                        &[&scalar_input],
+                        &mut InputTree::new([&scalar_input]),
                         0,
                         leaf,
                         self.semantics,

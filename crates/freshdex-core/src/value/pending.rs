@@ -3,6 +3,7 @@
 //! Their types can read one value in another way than the live fields do, as with `[2, 1]` for a `double` and a
 //! `geo_point`, so they take their values separately.
 
+use super::input_tree::InputTree;
 use super::{
     FieldValue, ValueSink, extract_json_values, extract_member_values, visit_leaves,
     write_source_json,
@@ -137,7 +138,16 @@ pub fn list_value_errors(
             if errors.len() < max_count {
                 let depth = input.path.len();
                 errors.extend(
-                    extract_json_values(schema, "", &[input], depth, leaf, semantics, sink).err(),
+                    extract_json_values(
+                        schema,
+                        "",
+                        &mut InputTree::new([input]),
+                        depth,
+                        leaf,
+                        semantics,
+                        sink,
+                    )
+                    .err(),
                 );
             }
         });
