@@ -6,6 +6,9 @@
 //!
 //! The *excess* bounds the time of rereading and rewriting rows. The *output* bounds the memory: it counts everything that
 //! an operation adds to the memtables and the directory, whichever feature has produced it.
+//!
+//! A refusal leaves its bulk incomplete. So at either limit, an operation that needs no large row is still applied, and
+//! is charged to a small *reserve*. One within its allowance takes nothing from that, so other clients' cheap bulks stay whole.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -16,6 +19,8 @@ const FREE_FACTOR: u64 = 4;
 const FREE_BYTES_PER_PATCH: u64 = 1 << 10;
 /// A freeze is due once the output has reached the limit divided by this, which leaves the rest to the batches in flight.
 const OUTPUT_FREEZE_DIVISOR: u64 = 4;
+/// The reserve is the lower of the two limits, divided by this.
+const RESERVE_DIVISOR: u64 = 16;
 
 /// The bytes that patches have written in excess of their allowance since the last freeze. It has one writer.
 #[derive(Default)]
@@ -24,6 +29,9 @@ pub struct Amplification {
     /// The sum of each operation's output beyond its allowance. A cheap operation frees nothing, so it only grows.
     output_bytes: AtomicU64,
     has_large_output: AtomicBool,
+    used_reserve_bytes: AtomicU64,
+    /// Whether the current operation is charged to the reserve, and so exempt from the limits.
+    uses_reserve: AtomicBool,
 }
 
 impl Amplification {
@@ -34,13 +42,36 @@ impl Amplification {
 
     #[inline]
     pub fn exceeds_limit(&self) -> bool {
-        self.get_excess_bytes() >= MAX_EXCESS_BYTES
+        self.get_excess_bytes() >= MAX_EXCESS_BYTES && !self.uses_reserve.load(Ordering::Relaxed)
     }
 
-    /// Once the limit is exceeded it stays so, so that no operation succeeds after an earlier one of its batch was refused.
+    pub fn has_reserve(&self, output_limit_bytes: u64) -> bool {
+        self.used_reserve_bytes.load(Ordering::Relaxed)
+            < MAX_EXCESS_BYTES.min(output_limit_bytes) / RESERVE_DIVISOR
+    }
+
+    #[inline]
+    pub fn set_reserve_use(&self, uses_reserve: bool) {
+        self.uses_reserve.store(uses_reserve, Ordering::Relaxed);
+    }
+
+    /// Returns false, and does nothing, unless the current operation uses the reserve.
+    #[inline]
+    fn charge_reserve(&self, size_bytes: u64) -> bool {
+        let uses_reserve = self.uses_reserve.load(Ordering::Relaxed);
+        if uses_reserve {
+            (self.used_reserve_bytes).fetch_add(size_bytes, Ordering::Relaxed);
+        }
+        uses_reserve
+    }
+
+    /// Once the limit is exceeded it stays so until the next freeze.
     #[inline]
     pub fn record_patch(&self, encoded_bytes: usize, written_bytes: usize) {
         let allowance_bytes = FREE_FACTOR * encoded_bytes as u64 + FREE_BYTES_PER_PATCH;
+        if self.charge_reserve((written_bytes as u64).saturating_sub(allowance_bytes)) {
+            return;
+        }
         let old_bytes = self.get_excess_bytes();
         let new_bytes = (old_bytes + written_bytes as u64).saturating_sub(allowance_bytes);
         if new_bytes != old_bytes && !self.exceeds_limit() {
@@ -61,9 +92,9 @@ impl Amplification {
     #[inline]
     pub fn record_output(&self, logged_bytes: usize, output_bytes: u64, limit_bytes: u64) {
         let allowance_bytes = 2 * FREE_FACTOR * logged_bytes as u64 + FREE_BYTES_PER_PATCH;
-        let total_bytes = self.output_bytes.load(Ordering::Relaxed)
-            + output_bytes.saturating_sub(allowance_bytes);
-        if output_bytes > allowance_bytes {
+        let added_bytes = output_bytes.saturating_sub(allowance_bytes);
+        if added_bytes > 0 && !self.charge_reserve(added_bytes) {
+            let total_bytes = self.output_bytes.load(Ordering::Relaxed) + added_bytes;
             self.output_bytes.store(total_bytes, Ordering::Relaxed);
             self.check_freeze_threshold(total_bytes, limit_bytes);
         }
@@ -92,6 +123,7 @@ impl Amplification {
     pub fn reset_excess(&self) {
         self.excess_bytes.store(0, Ordering::Relaxed);
         self.output_bytes.store(0, Ordering::Relaxed);
+        self.used_reserve_bytes.store(0, Ordering::Relaxed);
         self.has_large_output.store(false, Ordering::Relaxed);
     }
 }

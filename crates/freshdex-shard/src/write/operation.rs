@@ -39,18 +39,24 @@ impl ShardWriter {
                 return Ok(KeyState::Unknown.create_result(status));
             }
         }
-        if operation.semantics >= SemanticsVersion::V5
-            && (self.shard.amplification).exceeds_output_limit(batch.output_limit_bytes)
+        let amplification = &self.shard.amplification;
+        let is_overloaded = operation.semantics >= SemanticsVersion::V5
+            && (amplification.exceeds_output_limit(batch.output_limit_bytes)
+                || amplification.exceeds_limit())
             && !matches!(
                 batch.lookahead.get_finding(item.index),
                 Some(Finding::Evaluated(_))
-            )
+            );
+        if is_overloaded
+            && (!amplification.has_reserve(batch.output_limit_bytes)
+                || self.needs_large_row(batch, item)?)
         {
             batch
                 .refused_keys
                 .insert(operation.key, OperationStatus::Overloaded);
             return Ok(KeyState::Unknown.create_result(OperationStatus::Overloaded));
         }
+        amplification.set_reserve_use(is_overloaded);
         let (old_work, old_output_bytes) = (self.rows.analysis_work, self.rows.output_bytes);
         let result = match operation.extension {
             None => self.apply_operation(batch, item)?,
@@ -67,10 +73,34 @@ impl ShardWriter {
             self.rows.output_bytes - old_output_bytes,
             batch.output_limit_bytes,
         );
+        self.shard.amplification.set_reserve_use(false);
         if result.status.is_refusal() {
             batch.refused_keys.insert(operation.key, result.status);
         }
         Ok(result)
+    }
+
+    /// Returns whether the cost of an operation follows the size of a large stored row, and not its own.
+    #[cold]
+    fn needs_large_row(&self, batch: &mut Batch<'_>, item: &BatchItem<'_, '_>) -> Result<bool> {
+        let (context, operation) = (batch.context, item.operation);
+        let view = self.rows.directory.get_view();
+        let row_id = view.find_hashed_key(operation.key, item.key_hash);
+        let Some(KeyState::Exists {
+            sequence_number, ..
+        }) = row_id.map(|row_id| self.read_key_state(row_id))
+        else {
+            return Ok(false);
+        };
+        batch.arena.reset();
+        let row = StoredRow::new(context, view, row_id, &batch.arena);
+        Ok(match operation.kind {
+            _ if operation.extension.is_some() => row.has_entry(context.layout.delta_family),
+            OperationKind::Update | OperationKind::Upsert => {
+                !is_small_patch(&row, item, sequence_number > self.unmeasured_version)?
+            }
+            _ => false,
+        })
     }
 
     /// Evaluates an operation completely, and then changes its row.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::OperationKind::{Index, Update};
+use freshdex_core::operation::OperationKind::{Delete, Index, Update};
 use freshdex_core::operation::OperationStatus::Overloaded;
 use freshdex_core::operation::SemanticsVersion;
 use serde_json::{Value, json};
@@ -125,4 +125,44 @@ fn batch_with_a_lower_limit_makes_a_freeze_due() {
     assert!(!needs_freeze(&shard));
     assert_eq!(apply_with_limit(&mut shard, 2, &writes), 0);
     assert!(needs_freeze(&shard));
+}
+
+#[test]
+fn overloaded_shard_applies_the_operations_that_need_no_large_row() {
+    for semantics in [SemanticsVersion::V4, SemanticsVersion::V5] {
+        let mut shard = TestShard::new();
+        let source = json!({"description": " ".repeat(2 << 20)});
+        shard.apply_writes(&[Write::new(Index, "large", source)]);
+        let patch_title = |shard: &mut TestShard, number: u32| {
+            let write = Write::new(Update, "large", json!({"title": number.to_string()}));
+            shard.apply_writes(&[write])[0].status
+        };
+        assert!((0..100).any(|number| patch_title(&mut shard, number) == Overloaded));
+
+        let mut writes = Vec::new();
+        for price in 1..5000 {
+            writes.extend([
+                Write::new(Index, "small", json!({"title": "new", "price": price})),
+                Write::new(Update, "small", json!({"title": "changed"})),
+                Write {
+                    script: Some("ctx._source.price += 1"),
+                    ..Write::new(Update, "small", json!({}))
+                },
+                Write::new(Delete, "small", json!({})),
+                Write::new(Update, "large", json!({"price": price})),
+            ]);
+        }
+        let writes = Vec::from_iter(
+            writes
+                .into_iter()
+                .map(|write| write.with_semantics(semantics)),
+        );
+        for result in shard.apply_writes(&writes) {
+            assert_eq!(
+                result.status == Overloaded,
+                semantics == SemanticsVersion::V4
+            );
+        }
+        assert_eq!(patch_title(&mut shard, 100), Overloaded);
+    }
 }
