@@ -32,7 +32,7 @@ impl SynonymFilter {
             let found = self.rules.find_longest_match(input, stream)?;
             let (matched, remainder) = input.split_at(found.map_or(1, |(length, _)| length));
             match found {
-                Some((_, node)) => push_paths(node, matched, last_length, stream)?,
+                Some((_, node)) => push_paths(&self.rules, node, matched, last_length, stream)?,
                 None => stream.push_token(token)?,
             }
             last_length = stream.tokens.last().map_or(1, |last| last.position_length);
@@ -58,11 +58,9 @@ impl SynonymFilter {
                         position_length: if keeps_original { length as u32 } else { 1 },
                         ..create_synonym_token(&input[index..match_end])
                     };
-                    let outputs = node.outputs.iter();
+                    let outputs = self.rules.list_outputs(node);
                     pending.extend(
-                        outputs.map(|words| {
-                            (&words[..], (words.len() == 1).then_some(spanning_token))
-                        }),
+                        outputs.map(|words| (words, (words.len() == 1).then_some(spanning_token))),
                     );
                 }
             }
@@ -89,13 +87,14 @@ impl SynonymFilter {
 
 /// Pushes the first token of each path, and then the other tokens path by path. The original tokens are the last path.
 fn push_paths(
+    rules: &SynonymRules,
     node: &TrieNode,
     matched: &[Token],
     first_increment: u32,
     stream: &mut TokenStream,
 ) -> Result<()> {
     let synonym = create_synonym_token(matched);
-    let lengths = (node.outputs.iter().map(|words| words.len()))
+    let lengths = (rules.list_outputs(node).map(|words| words.len()))
         .chain(node.keeps_original.then_some(matched.len()));
     let end_position = 1 + lengths.clone().map(|length| length - 1).sum::<usize>();
     let mut increment = first_increment;
@@ -111,7 +110,7 @@ fn push_paths(
                 } else {
                     inner_count + index + 1
                 };
-                let words = node.outputs.get(path_index);
+                let words = rules.find_output(node, path_index);
                 let token = Token {
                     position_increment: std::mem::take(&mut increment)
                         + (start - previous_position) as u32,

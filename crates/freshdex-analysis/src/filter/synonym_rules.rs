@@ -23,14 +23,16 @@ pub type Phrase = Arc<[String]>;
 #[derive(Default)]
 pub struct TrieNode {
     children: HashMap<String, usize>,
-    /// In the order of the rules.
-    pub outputs: Vec<Phrase>,
+    /// Indexes of [`SynonymRules::phrases`], in the order of the rules.
+    outputs: Vec<u32>,
     pub keeps_original: bool,
 }
 
 pub struct SynonymRules {
     /// The root is the first.
     nodes: Vec<TrieNode>,
+    /// Without duplicates.
+    phrases: Vec<Phrase>,
     max_input_length: usize,
     /// The most tokens, and the most bytes, in the outputs of one node.
     max_output_size: (usize, usize),
@@ -59,11 +61,12 @@ impl SynonymRules {
         let mut builder = RuleBuilder {
             rules: Self {
                 nodes: vec![TrieNode::default()],
+                phrases: Vec::new(),
                 max_input_length: 0,
                 max_output_size: (0, 0),
             },
             analyzer: create_rule_analyzer(preceding, budget)?,
-            phrases: HashSet::default(),
+            phrase_indexes: HashMap::default(),
             pairs: HashSet::default(),
             budget,
         };
@@ -81,13 +84,27 @@ impl SynonymRules {
             }
         }
         let mut rules = builder.rules;
+        let (mut token_count, mut size_bytes) = (0, 0);
         for node in &rules.nodes {
-            let words = node.outputs.iter().flat_map(|phrase| phrase.iter());
-            let (token_count, size_bytes) = &mut rules.max_output_size;
-            *token_count = words.clone().count().max(*token_count);
-            *size_bytes = words.map(String::len).sum::<usize>().max(*size_bytes);
+            let words = rules.list_outputs(node).flatten();
+            token_count = words.clone().count().max(token_count);
+            size_bytes = words.map(String::len).sum::<usize>().max(size_bytes);
         }
+        rules.max_output_size = (token_count, size_bytes);
         Ok(rules)
+    }
+
+    #[inline]
+    pub fn list_outputs<'a>(
+        &'a self,
+        node: &'a TrieNode,
+    ) -> impl Iterator<Item = &'a [String]> + Clone {
+        (node.outputs.iter()).map(|&index| &*self.phrases[index as usize])
+    }
+
+    #[inline]
+    pub fn find_output(&self, node: &TrieNode, position: usize) -> Option<&[String]> {
+        Some(&self.phrases[*node.outputs.get(position)? as usize])
     }
 
     /// Returns the length and the node of the longest rule input that `tokens` starts with.
@@ -147,10 +164,9 @@ fn create_rule_analyzer(preceding: &Pipeline, budget: &mut WorkBudget) -> Result
 struct RuleBuilder<'a> {
     rules: SynonymRules,
     analyzer: Pipeline,
-    /// Equal phrases share one address.
-    phrases: HashSet<Phrase>,
-    /// The index of each node with the address of each of its outputs.
-    pairs: HashSet<(usize, usize)>,
+    phrase_indexes: HashMap<Phrase, u32>,
+    /// The index of each node with each of its outputs.
+    pairs: HashSet<(u32, u32)>,
     budget: &'a mut WorkBudget,
 }
 
@@ -168,18 +184,19 @@ impl RuleBuilder<'_> {
             _ => bail!("expected [a, b] or [a, b => c, d]"),
         };
         // A lenient filter keeps the pairs of valid terms.
-        for input in inputs.iter().flatten() {
+        for &input in inputs.iter().flatten() {
             let node_index = self.insert_input(input);
             let node = &mut self.rules.nodes[node_index];
             let mut is_own_term_pending = keeps_original;
-            for output in outputs.iter().flatten() {
-                if Arc::ptr_eq(input, output) && std::mem::take(&mut is_own_term_pending) {
+            for &output in outputs.iter().flatten() {
+                if input == output && std::mem::take(&mut is_own_term_pending) {
                     continue;
                 }
-                self.budget.charge_work(PAIR_WORK + output.len())?;
+                let token_count = self.rules.phrases[output as usize].len();
+                self.budget.charge_work(PAIR_WORK + token_count)?;
                 node.keeps_original |= keeps_original;
-                if self.pairs.insert((node_index, output.as_ptr().addr())) {
-                    node.outputs.push(output.clone());
+                if self.pairs.insert((node_index as u32, output)) {
+                    node.outputs.push(output);
                 }
             }
         }
@@ -189,7 +206,8 @@ impl RuleBuilder<'_> {
             .try_for_each(|term| term.map(drop))
     }
 
-    fn analyze_terms(&mut self, list: &str) -> Result<Vec<Result<Phrase>>> {
+    /// Returns the index of each term's phrase.
+    fn analyze_terms(&mut self, list: &str) -> Result<Vec<Result<u32>>> {
         let mut phrases = Vec::new();
         for term in split_unescaped(list, ",") {
             let term = remove_escapes(term);
@@ -199,21 +217,27 @@ impl RuleBuilder<'_> {
             })?;
             self.budget.charge_work(work as usize)?;
             phrases.push(phrase.map(|phrase| {
-                let shared = self.phrases.get(&phrase).cloned().unwrap_or(phrase);
-                self.phrases.insert(shared.clone());
-                shared
+                *self
+                    .phrase_indexes
+                    .entry(phrase)
+                    .or_insert_with_key(|phrase| {
+                        self.rules.phrases.push(phrase.clone());
+                        self.rules.phrases.len() as u32 - 1
+                    })
             }));
         }
         Ok(phrases)
     }
 
-    /// Returns the index of the node of `phrase`.
-    fn insert_input(&mut self, phrase: &Phrase) -> usize {
+    /// Returns the index of the node of a phrase.
+    fn insert_input(&mut self, phrase_index: u32) -> usize {
         let SynonymRules {
             nodes,
+            phrases,
             max_input_length,
             ..
         } = &mut self.rules;
+        let phrase = &phrases[phrase_index as usize];
         *max_input_length = phrase.len().max(*max_input_length);
         phrase.iter().fold(0, |index, word| {
             let new_index = nodes.len();

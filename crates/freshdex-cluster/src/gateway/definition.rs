@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshdex_analysis::AnalysisSettings;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::mapping::NewField;
 use freshdex_core::service::{Index, IndexId, Service};
@@ -9,10 +10,16 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 
 use super::Gateway;
 use crate::coordinator::administration::{Administration, AdministrationReply};
+use crate::flow::heap_pressure::EXHAUSTED_MEMORY_PRESSURE;
 use crate::rpc::create_reply_error;
 
 /// In each round, one of the concurrent changes of an index succeeds.
 const MAX_ATTEMPT_COUNT: usize = 100;
+
+fn list_analyses(definition: &IndexDefinition) -> impl Iterator<Item = &AnalysisSettings> {
+    let pending = definition.schema.pending_mapping.iter();
+    (pending.map(|pending| &pending.analysis)).chain([&definition.schema.settings.analysis])
+}
 
 impl Gateway {
     /// Refuses a definition that the cluster version cannot represent. This node may know only an earlier version.
@@ -28,6 +35,28 @@ impl Gateway {
             .await?
             .get_cluster_version()
             .check_definition(definition)
+    }
+
+    /// Refuses analyzers that `previous` lacks while this node's memory is exhausted. Every node would keep them compiled.
+    pub(super) fn check_analyzer_memory(
+        &self,
+        previous: Option<&IndexDefinition>,
+        definition: &IndexDefinition,
+    ) -> Result<()> {
+        let is_new = |analysis: &AnalysisSettings| {
+            !analysis.is_empty()
+                && !(previous.into_iter().flat_map(list_analyses)).any(|other| other == analysis)
+        };
+        if self.replicas.get_heap_pressure() == EXHAUSTED_MEMORY_PRESSURE
+            && list_analyses(definition).any(is_new)
+        {
+            return Err(Error::overloaded(format!(
+                "the node has nearly exhausted its memory, so index [{}] can get no new [settings.analysis]; if this \
+                 persists, delete data, or add memory",
+                definition.name
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses new fields that the cluster version cannot represent. Only a dynamic template can map one.
@@ -70,6 +99,7 @@ impl Gateway {
             };
             let definition = Arc::new(change(&expected.definition)?);
             self.check_definition(&definition).await?;
+            self.check_analyzer_memory(Some(&expected.definition), &definition)?;
             let request = Administration::ReplaceDefinitionOnce {
                 expected,
                 definition,

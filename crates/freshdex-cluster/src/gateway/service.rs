@@ -238,6 +238,7 @@ impl Gateway {
 impl Service for Gateway {
     async fn create_index(&self, definition: IndexDefinition) -> Result<Index> {
         self.check_definition(&definition).await?;
+        self.check_analyzer_memory(None, &definition)?;
         let token = self.runtime.generate_random();
         let index = match self
             .change_cluster(Administration::CreateIndex {

@@ -210,3 +210,29 @@ async fn bulk_with_more_output_than_memory_is_applied_in_parts() -> Result<()> {
     ensure!(source["history"].as_str().map(str::len) == Some((1 << 20) + ITEM_COUNT));
     Ok(())
 }
+
+/// Each index keeps 25 MB of compiled patterns.
+#[tokio::test]
+async fn full_heap_refuses_new_analyzers() -> Result<()> {
+    let (_directory, options) = create_options(1, &["--memory-mib=512"])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for number in 0..60 {
+        let patterns = vec![format!("((?:a{{0,1000}}){{19}}){number}"); 16];
+        let settings = json!({
+            "number_of_shards": 1,
+            "analysis.filter.capture": {"type": "pattern_capture", "patterns": patterns},
+            "analysis.analyzer.default": {"tokenizer": "keyword", "filter": ["capture"]},
+        });
+        let (path, body) = (format!("/items-{number}"), json!({"settings": settings}));
+        if let Err(error) = client.send_request(Method::PUT, &path, body).await {
+            let message = error.to_string();
+            ensure!(
+                message.contains("429") && message.contains("its memory"),
+                "{error}"
+            );
+            return create_index(client).await;
+        }
+    }
+    anyhow::bail!("60 indexes were created")
+}

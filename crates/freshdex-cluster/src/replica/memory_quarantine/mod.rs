@@ -256,7 +256,7 @@ impl ReplicaHost {
         self.memory_quarantine.heap_bytes.load(SeqCst)
     }
 
-    pub(super) fn get_heap_pressure(&self) -> f32 {
+    pub(crate) fn get_heap_pressure(&self) -> f32 {
         compute_heap_pressure(self.get_heap_bytes(), self.config.max_heap_bytes)
     }
 
