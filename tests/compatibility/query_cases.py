@@ -216,6 +216,23 @@ def list_token_requests() -> Iterator[Request]:
     yield Request("DELETE", path)
 
 
+def list_empty_prefix_requests() -> Iterator[Request]:
+    """The analyzer of `stemmed` removes `The`, and that of `plain` keeps it."""
+    path = "/empty-prefixes"
+    properties = {"stemmed": {"type": "text", "analyzer": "english"}, "plain": {"type": "text"}}
+    yield Request("PUT", path, {"settings": {"number_of_shards": 1}, "mappings": {"properties": properties}})
+    for key, text in enumerate(["The North Face", "Acme", "North Face Outlet"]):
+        yield Request("POST", f"{path}/_bulk?refresh=true", [{"index": {"_id": key}}, dict.fromkeys(properties, text)])
+    for kind, text, fields in itertools.product(
+        ["query_string", "simple_query_string"],
+        ["The*", "-The*", "The* North*", "(The*) North*", "North* -The*", "-(The* North*)", r"north \-*", "the north"],
+        [["stemmed"], ["plain"], ["stemmed", "plain"], ["stemmed", "absent"], ["absent"]],
+    ):
+        query = {kind: {"query": text, "fields": fields, "analyze_wildcard": True, "default_operator": "and"}}
+        yield Request("POST", f"{path}/_search", {"query": query, "sort": "_id"})
+    yield Request("DELETE", path)
+
+
 def list_query_cases() -> Iterator[Request]:
     yield Request(
         "PUT", f"/{INDEX_NAME}", {"settings": {"number_of_shards": 2}, "mappings": {"properties": PROPERTIES}}
@@ -229,6 +246,7 @@ def list_query_cases() -> Iterator[Request]:
     yield from list_parameter_requests()
     yield from list_expansion_requests()
     yield from list_token_requests()
+    yield from list_empty_prefix_requests()
     yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": {"match_all": {}}, "slice": None})
     for query in [{"term": {"on_sale": ""}}, {"bool": {"must_not": {"exists": {"field": ""}}}}]:
         yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": query})

@@ -307,10 +307,11 @@ impl<'s> Parser<'s, '_, '_> {
                     ("", _) if !self.allows_leading_wildcard => Err(create_syntax_error(
                         "a leading wildcard needs [allow_leading_wildcard]",
                     )),
-                    (prefix, "*") if !prefix.is_empty() => self
-                        .search_fields(field, |builder, fields| {
-                            builder.match_prefix(fields, &decode_escapes(prefix))
-                        }),
+                    (prefix, "*") if !prefix.is_empty() => {
+                        self.search_fields(field, |builder, fields| {
+                            builder.match_optional_prefix(fields, &decode_escapes(prefix))
+                        })
+                    }
                     _ => self.search_fields(field, |builder, fields| {
                         builder.match_wildcard(fields, pattern)
                     }),

@@ -207,20 +207,33 @@ impl<'a> ClauseBuilder<'_, 'a> {
             is_lenient: self.is_lenient,
             ..MatchOptions::new(&text, combination.kind)
         };
+        let has_only_text = self.list_text_fields(fields).is_some();
+        let mut searched_fields = Vec::with_capacity(fields.len());
+        for &(name, factor) in fields {
+            // The clause of an unmapped field matches nothing, but would keep a stop word from being omitted.
+            match has_only_text && self.parser.schema.find_field(name).is_none() {
+                true => drop(self.parser.create_multi_match(
+                    &[(name, factor)],
+                    &options,
+                    combination,
+                )?),
+                false => searched_fields.push((name, factor)),
+            }
+        }
         let query = self
             .parser
-            .create_multi_match(fields, &options, combination)?
+            .create_multi_match(&searched_fields, &options, combination)?
             .unwrap_or(Query::MatchNone);
+        Ok((query != Query::MatchNone || !has_only_text).then_some(query))
+    }
+
+    /// Returns the mapped ones of `fields`, if there are some and all are text. Only then can analysis remove a clause.
+    fn list_text_fields(&self, fields: &Fields<'_>) -> Option<Vec<FieldId>> {
         let schema = self.parser.schema;
-        let is_text = |name| {
-            schema
-                .find_field(name)
-                .is_some_and(|id| matches!(schema.get_field(id).kind, FieldKind::Text { .. }))
-        };
-        Ok((query != Query::MatchNone
-            || fields.is_empty()
-            || !fields.iter().all(|field| is_text(field.0)))
-        .then_some(query))
+        let field_ids =
+            Vec::from_iter(fields.iter().filter_map(|field| schema.find_field(field.0)));
+        let is_text = |&id: &FieldId| matches!(schema.get_field(id).kind, FieldKind::Text { .. });
+        (!field_ids.is_empty() && field_ids.iter().all(is_text)).then_some(field_ids)
     }
 
     fn match_words(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
@@ -328,6 +341,25 @@ impl<'a> ClauseBuilder<'_, 'a> {
                 |_, part| Ok(analyzer.normalize_text(part)?.into_owned()),
             )
         })
+    }
+
+    /// Like [`Self::match_prefix`], but as in `query_string`, a prefix without a token in any field is omitted.
+    fn match_optional_prefix(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
+        let query = self.match_prefix(fields, text)?;
+        let field_ids = self.list_text_fields(fields);
+        let Some(field_ids) = field_ids.filter(|_| self.analyzes_prefixes) else {
+            return Ok(query);
+        };
+        for field_id in field_ids {
+            if !self
+                .choose_analyzer(field_id)?
+                .list_tokens(text)?
+                .is_empty()
+            {
+                return Ok(query);
+            }
+        }
+        Ok(None)
     }
 
     fn match_prefix(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
