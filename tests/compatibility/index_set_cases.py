@@ -70,10 +70,37 @@ def list_search_bodies() -> Iterator[Json]:
     yield {"query": by_number, "size": 15, "indices_boost": [{"set-b": 1.13}, {"set-*": 0.71}]}
 
 
+def list_closed_index_requests() -> Iterator[Request]:
+    for name in ["state-open", "state-closed"]:
+        yield create_index(name, {"properties": COMMON_FIELDS})
+        yield index_rows(name, [{"number": 1}])
+    yield Request("POST", "/state-closed/_close")
+    yield update_aliases(("add", "state-*", {"alias": "state_any"}))
+    yield update_aliases(("remove_index", "state-c*", {}))
+    yield Request("GET", "/_alias/state_any")
+    yield Request("PUT", "/state-*/_settings?expand_wildcards=open", {"refresh_interval": "7s"})
+    yield Request("POST", "/state-*/_open?expand_wildcards=open")
+    yield Request("GET", "/state-*/_count?expand_wildcards=all&ignore_unavailable=true")
+    for options in ["", "expand_wildcards=open", "expand_wildcards=all"]:
+        yield Request("GET", f"/state-*/_count?{options}")
+        yield Request("GET", f"/state-*/_mapping?{options}")
+        yield Request("GET", f"/state-*/_alias?{options}")
+        yield Request("GET", f"/state-*/_settings?filter_path=*.settings.index.refresh_interval&{options}")
+        yield Request("GET", f"/state-c*/_mapping?allow_no_indices=false&{options}")
+    documents = [{"_index": name, "_id": "0"} for name in ["state-closed", "state-open"]]
+    yield Request("POST", "/_mget?filter_path=docs.found,docs.error.type", {"docs": documents})
+    yield Request("POST", "/state-closed/_delete_by_query?ignore_unavailable=true", {"query": {"match_all": {}}})
+    yield Request("POST", "/state-*/_open")
+    yield Request("GET", "/state-*/_count")
+    yield Request("DELETE", "/state-open,state-closed")
+
+
 def list_index_set_cases() -> Iterator[Request]:
+    yield from list_closed_index_requests()
     yield from list_setup_requests()
     expressions = ["set-*", "set_all", "set-a,set-c", "set-*,-set-b", "set_red", "set_blue", "set_red,set_blue"]
     expressions += ["set_blue,set-a", "set_low_*", "set_low_0,set_red"]
+    expressions += ["set*,-set-b", "set*,-set_all", "set*,-set_low_1*", "set_low_*,-set-a"]
     for expression in expressions:
         for body in list_search_bodies():
             yield Request("POST", f"/{expression}/_search", body)

@@ -43,6 +43,11 @@ impl IndexPermission {
         self.0.is_some()
     }
 
+    /// Returns no pattern for a key that is not restricted.
+    pub fn list_patterns(&self) -> &[String] {
+        self.0.as_deref().map_or(&[], Vec::as_slice)
+    }
+
     /// Returns whether `name` is permitted. If it has wildcards, every name that it matches is.
     pub fn permits_name(&self, name: &str) -> bool {
         (self.0.as_deref())
@@ -72,6 +77,13 @@ impl IndexPermission {
         }
     }
 
+    /// Fails if `name` is an alias of one of `indexes` that is not permitted.
+    pub fn check_alias(&self, name: &str, indexes: &[Index]) -> Result<(), ApiError> {
+        (indexes.iter())
+            .filter(|index| index.definition.aliases.contains_key(name))
+            .try_for_each(|index| self.check_index(name, index))
+    }
+
     /// Removes the other indexes from a listing. Fails if one of `names` is not permitted, or is an alias of such an index.
     pub fn filter_listing(&self, indexes: &mut Vec<Index>, names: &[&str]) -> Result<(), ApiError> {
         if !self.is_restricted() {
@@ -82,11 +94,7 @@ impl IndexPermission {
             .filter(|name| !name.contains('*') && !name.starts_with('-'))
         {
             self.check_name(name)?;
-            for index in indexes.iter() {
-                if index.definition.aliases.contains_key(*name) {
-                    self.check_index(name, index)?;
-                }
-            }
+            self.check_alias(name, indexes)?;
         }
         indexes.retain(|index| self.permits_name(&index.definition.name));
         Ok(())

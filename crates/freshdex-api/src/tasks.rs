@@ -82,12 +82,14 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     let api = request.api;
     let waits_for_completion = request.parameters.find_flag("wait_for_completion")? != Some(false);
     let is_delete = request.route.endpoint == Endpoint::DeleteByQuery;
+    let may_lack_index = request.parameters.get_flag("ignore_unavailable")?
+        && request.parameters.find_flag("allow_no_indices")? != Some(false);
     let index = match request.find_cached_index().await {
-        Err(error)
-            if error.status == StatusCode::NOT_FOUND
-                && request.parameters.get_flag("ignore_unavailable")?
-                && request.parameters.find_flag("allow_no_indices")? != Some(false) =>
-        {
+        Err(error) if error.status == StatusCode::NOT_FOUND && may_lack_index => {
+            return create_empty_response(is_delete, waits_for_completion);
+        }
+        Ok(index) if index.definition.is_closed && may_lack_index => {
+            api.service.confirm_index(&index).await?;
             return create_empty_response(is_delete, waits_for_completion);
         }
         index => index?,

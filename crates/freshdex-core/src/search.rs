@@ -37,6 +37,7 @@ pub struct SearchRequest {
     /// Empty means by descending score. Ties have the same order on every replica and in every tier.
     pub sort: Vec<SortKey>,
     /// One value per sort key; only hits that sort strictly after it are returned.
+    /// From cluster version 5, it may have fewer values than `sort` has keys. It then follows every row that has those values.
     pub search_after: Option<Vec<SortValue>>,
     /// Matches are counted up to this number: 0 for no count, `u64::MAX` for an exact one.
     pub count_limit: u64,
@@ -116,6 +117,11 @@ impl SearchRequest {
             queries.extend(aggregation.kind.get_queries_mut());
         }
         queries
+    }
+
+    /// Returns whether `search_after` has fewer values than `sort` has keys.
+    pub fn has_partial_cursor(&self) -> bool {
+        (self.search_after.as_ref()).is_some_and(|values| values.len() < self.sort.len())
     }
 
     /// Returns how many hits have to be ranked: those of the page and those before it.

@@ -142,6 +142,7 @@ fn alias_change_affects_each_index_that_has_the_alias() {
         [("a", "live"), ("b", "other"), ("c", "other")]
             .map(create_entry)
             .into(),
+        Default::default(),
     );
     let action = AliasAction {
         indexes: vec!["b".to_owned()],

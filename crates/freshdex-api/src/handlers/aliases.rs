@@ -1,7 +1,9 @@
 //! Reads and changes aliases.
 
+use std::collections::BTreeSet;
+
 use freshdex_core::catalog::{
-    Alias, AliasAction, AliasOperation, AliasTable, CatalogChange, is_selected,
+    Alias, AliasAction, AliasOperation, AliasTable, CatalogChange, is_selected, matches_name,
 };
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::json::{JsonValue, decode_text};
@@ -46,10 +48,11 @@ pub(super) fn describe_aliases<'a>(
 }
 
 /// Returns the alias patterns of the path.
-pub(super) fn parse_patterns<'r>(request: &'r Request<'_>) -> Result<Vec<&'r str>> {
+pub(super) fn parse_patterns<'r>(request: &'r Request<'_>) -> Result<Vec<&'r str>, ApiError> {
     let expression = request.route.key.as_deref().filter(|name| *name != "_all");
     let patterns: Vec<_> = expression.unwrap_or("*").split(',').collect();
     check_limit("alias names", patterns.len(), MAX_PATTERN_COUNT)?;
+    IndexPermission::get_current().filter_listing(&mut Vec::new(), &patterns)?;
     Ok(patterns)
 }
 
@@ -67,7 +70,6 @@ pub(super) fn list_matches<'a>(
 
 pub async fn get_aliases(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let patterns = parse_patterns(request)?;
-    IndexPermission::get_current().filter_listing(&mut Vec::new(), &patterns)?;
     let indexes = request.list_indexes().await?;
     let mut body = json!({});
     for index in &indexes {
@@ -124,7 +126,7 @@ pub async fn update_aliases(request: &mut Request<'_>) -> Result<Response, ApiEr
         };
         parse_action(action, &body)
     };
-    let actions = match request.route.endpoint {
+    let mut actions = match request.route.endpoint {
         Endpoint::PutAlias => vec![parse_path_action(AliasOperation::Add(Alias::default()))?],
         Endpoint::DeleteAlias => vec![parse_path_action(AliasOperation::Remove {
             must_exist: None,
@@ -134,16 +136,22 @@ pub async fn update_aliases(request: &mut Request<'_>) -> Result<Response, ApiEr
     let names = actions
         .iter()
         .flat_map(|action| action.indexes.iter().chain(&action.aliases));
-    let permission = IndexPermission::get_current();
     for (position, name) in names.enumerate() {
-        // The coordinator expands a pattern, so all that it can match must be permitted.
-        match name.as_str() {
-            "_all" => permission.check_name("*")?,
-            _ if name.starts_with('-') => {}
-            _ => permission.check_name(name)?,
-        }
         check_limit("names in a change of aliases", position + 1, MAX_NAME_COUNT)?;
         check_limit("bytes in a name", name.len(), MAX_NAME_BYTES)?;
+    }
+    let permission = IndexPermission::get_current();
+    if permission.is_restricted() {
+        let indexes = request.api.service.list_indexes().await?;
+        let restrict = move || {
+            for action in &mut actions {
+                restrict_action(&permission, action, indexes.clone())?;
+            }
+            Ok(actions)
+        };
+        actions = (request.api.body_reader)
+            .run_sized_work(usize::MAX, restrict)
+            .await?;
     }
     let aliases = actions.iter().flat_map(|action| &action.aliases);
     check_alias_targets(request, aliases).await?;
@@ -151,6 +159,44 @@ pub async fn update_aliases(request: &mut Request<'_>) -> Result<Response, ApiEr
     request
         .change_catalog(CatalogChange::UpdateAliases(actions))
         .await
+}
+
+/// Leaves `action` with only patterns that `permission` covers, because the coordinator expands them among all `indexes`.
+fn restrict_action(
+    permission: &IndexPermission,
+    action: &mut AliasAction,
+    mut indexes: Vec<Index>,
+) -> Result<(), ApiError> {
+    let expand_all = |name| if name == "_all" { "*" } else { name };
+    for name in action.aliases.iter().filter(|name| !name.starts_with('-')) {
+        permission.check_name(expand_all(name.as_str()))?;
+    }
+    let patterns = Vec::from_iter(action.indexes.iter().map(|name| expand_all(name.as_str())));
+    permission.filter_listing(&mut indexes, &patterns)?;
+    let is_covered =
+        |pattern: &&str| permission.permits_name(pattern.strip_prefix('-').unwrap_or(pattern));
+    let mut table = AliasTable::new(indexes.iter().map(|index| &*index.definition));
+    for aliases in table.0.values_mut() {
+        aliases.retain(|name, _| permission.permits_name(name));
+    }
+    let mut names = table.match_indexes(&action.indexes)?;
+    if patterns.iter().all(is_covered) {
+        return Ok(());
+    }
+    // Unlike a name, a pattern of the key stays right if an index is created or deleted before the change.
+    let mut restricted = Vec::new();
+    if !patterns.iter().any(|pattern| pattern.starts_with('-')) {
+        for key_pattern in permission.list_patterns() {
+            let name_count = names.len();
+            if (patterns.iter()).any(|pattern| matches_name(pattern, key_pattern)) {
+                names.retain(|name| table.1.contains(*name) || !matches_name(key_pattern, name));
+            }
+            restricted.extend((names.len() < name_count).then(|| key_pattern.clone()));
+        }
+    }
+    restricted.extend(names.into_iter().cloned());
+    action.indexes = restricted;
+    Ok(())
 }
 
 /// Fails if one of `patterns` matches an alias of an index that the key may not use. A change of that alias could
@@ -163,11 +209,21 @@ pub(super) async fn check_alias_targets(
     if !permission.is_restricted() {
         return Ok(());
     }
-    let mut indexes = request.api.service.list_indexes().await?;
-    indexes.retain(|index| !permission.permits_name(&index.definition.name));
+    let (own_indexes, other_indexes): (Vec<_>, _) = (request.api.service.list_indexes().await?)
+        .into_iter()
+        .partition(|index| permission.permits_name(&index.definition.name));
+    let own_aliases = BTreeSet::from_iter(
+        own_indexes
+            .iter()
+            .flat_map(|index| index.definition.aliases.keys()),
+    );
     for pattern in patterns {
-        for index in &indexes {
-            if (index.definition.aliases.keys()).any(|name| matches_wildcard(pattern, name)) {
+        // A wildcard only removes aliases that a permitted index has.
+        let is_match = |name: &String| {
+            name == pattern || (matches_wildcard(pattern, name) && own_aliases.contains(name))
+        };
+        for index in &other_indexes {
+            if index.definition.aliases.keys().any(is_match) {
                 permission.check_index(pattern, index)?;
             }
         }

@@ -13,9 +13,8 @@ use freshdex_core::schema::options::DEFAULT_POSITION_GAP;
 use freshdex_core::{Error, Result, Schema};
 use http::StatusCode;
 
-use super::{Request, parse_index_name};
+use super::{IndexLookup, Request};
 use crate::error::ApiError;
-use crate::index_permission::IndexPermission;
 use crate::limits::{MAX_RESPONSE_BYTES, check_limit};
 use crate::response::{JsonBuffer, Response};
 
@@ -30,14 +29,7 @@ pub async fn analyze_text(request: &mut Request<'_>) -> Result<Response, ApiErro
     }
     let mut definition = None;
     if let Some(name) = request.route.index_name.as_deref() {
-        let permission = IndexPermission::get_current();
-        permission.check_name(name)?;
-        let index = request
-            .api
-            .service
-            .find_index(parse_index_name(Some(name))?);
-        let index = index.await?;
-        permission.check_index(name, &index)?;
+        let index = (IndexLookup::without_cache().find_index(request.api, Some(name))).await?;
         index.definition.check_open()?;
         definition = Some(index.definition);
     }

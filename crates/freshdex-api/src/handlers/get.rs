@@ -225,7 +225,7 @@ async fn fetch_documents(
     }
 }
 
-/// Returns one result per entry. An unsupported entry or a missing index fails alone, and any other error fails all.
+/// Returns one result per entry. An unsupported entry or a missing or closed index fails alone, and any other error fails all.
 /// An entry that names an alias gets the name of its index.
 async fn fetch_entries(
     api: &Api,
@@ -282,7 +282,14 @@ async fn fetch_entries(
         let documents =
             match fetch_documents(api, index, &keys, filter, quota, &mut used_bytes).await {
                 Ok(documents) => documents,
-                Err(error) => return Err(confirm_error(api, index, error).await),
+                Err(error) => {
+                    let error = confirm_error(api, index, error).await;
+                    if !(index.definition.is_closed && error.is_permanent()) {
+                        return Err(error);
+                    }
+                    (positions.iter()).for_each(|&position| results[position] = Err(error.clone()));
+                    continue;
+                }
             };
         for (&position, document) in positions.iter().zip(documents) {
             results[position] = Ok(document);

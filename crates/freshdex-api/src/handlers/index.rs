@@ -1,9 +1,9 @@
 //! Creates, describes, maintains and deletes indexes.
 
 use freshdex_core::catalog::{AliasAction, AliasOperation, CatalogChange, check_replica_limit};
-use freshdex_core::json::decode_text;
+use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::{
-    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate,
+    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate, parse_aliases,
     parse_existing_definition, validate_index_name,
 };
 use freshdex_core::service::Index;
@@ -18,7 +18,7 @@ use crate::error::ApiError;
 use crate::index_permission::IndexPermission;
 use crate::response::{JsonBuffer, Response, create_json_response};
 use crate::route::Endpoint;
-use crate::search::check_alias_filter;
+use crate::search::{check_alias_filter, parse_optional_object};
 use crate::state::Api;
 
 pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -34,6 +34,7 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     permission.check_name(&name)?;
     let body = std::mem::take(&mut request.body);
     let parsed_name = name.clone();
+    let is_restricted = permission.is_restricted();
     let templates = request.api.service.get_templates().await?;
     let is_restore = request.parameters.get_flag("restore")?;
     let cluster_version = request.api.service.get_cluster_version();
@@ -48,10 +49,18 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
                 check_alias_filter(&definition.schema, name, filter_json)?;
             }
         }
-        Ok(definition)
+        // The key need not cover the aliases of a template, as when a write creates the index.
+        let mut requested_aliases = Default::default();
+        if is_restricted
+            && let Some(aliases @ JsonValue::Object(_)) =
+                parse_optional_object(&body)?.find_member("aliases")
+        {
+            requested_aliases = parse_aliases(&parsed_name, aliases)?;
+        }
+        Ok((definition, requested_aliases))
     };
     let api = request.api;
-    let definition = match api.body_reader.run_definition_work(parse).await {
+    let (definition, requested_aliases) = match api.body_reader.run_definition_work(parse).await {
         // Connectors create their index at every start, and continue only after this error.
         Err(_)
             if api
@@ -65,8 +74,8 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         }
         result => result?,
     };
-    (definition.aliases.keys()).try_for_each(|alias| permission.check_name(alias))?;
-    super::aliases::check_alias_targets(request, definition.aliases.keys()).await?;
+    (requested_aliases.keys()).try_for_each(|alias| permission.check_name(alias))?;
+    super::aliases::check_alias_targets(request, requested_aliases.keys()).await?;
     let required_shards = ActiveShards::from_parameters(&request.parameters)?;
     let copy_count = 1 + definition.replica_count.unwrap_or(1) as usize;
     if matches!(required_shards, Some(ActiveShards::AtLeast(count)) if count > copy_count) {

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use freshdex_core::ErrorKind;
 use freshdex_core::catalog::{Access, resolve_name};
 use freshdex_core::service::Index;
 
@@ -23,6 +24,13 @@ pub struct IndexLookup {
 }
 
 impl IndexLookup {
+    /// Returns a lookup that never uses the node's cached definition.
+    pub fn without_cache() -> Self {
+        Self {
+            first_failure_time: Some(Instant::now()),
+        }
+    }
+
     pub fn may_be_cached(self) -> bool {
         self.first_failure_time.is_none()
     }
@@ -44,7 +52,14 @@ impl IndexLookup {
         let index = api
             .service
             .resolve_index(name, access, self.may_be_cached());
-        let index = index.await?;
+        let index = match index.await {
+            // The error would tell that an index outside of the key's patterns has the alias too.
+            Err(error) if error.kind == ErrorKind::InvalidRequest && permission.is_restricted() => {
+                permission.check_alias(name, &api.service.list_indexes().await?)?;
+                return Err(error.into());
+            }
+            result => result?,
+        };
         match permission.check_index(name, &index) {
             Ok(()) => Ok(index),
             // The alias may have moved to a permitted index.
@@ -116,7 +131,11 @@ impl BulkLookup {
                 .insert(api.service.list_indexes().await.map_err(ApiError::from)),
         };
         let indexes = listing.as_ref().map_err(ApiError::clone)?;
-        let index = resolve_name(indexes.iter(), name, Access::Write)?;
+        let index = resolve_name(indexes.iter(), name, Access::Write);
+        if matches!(&index, Err(error) if error.kind == ErrorKind::InvalidRequest) {
+            permission.check_alias(name, indexes)?;
+        }
+        let index = index?;
         permission.check_index(name, index).map(|()| index.clone())
     }
 }

@@ -30,19 +30,20 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use freshdex_core::Error;
-use freshdex_core::catalog::{CatalogChange, is_selected};
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::mapping::validate_index_name;
 use freshdex_core::service::Index;
 use serde_json::json;
 
 pub use self::lookup::IndexLookup;
-use self::selection::{SelectionOptions, is_single_name, matches_index, parse_patterns};
+use self::selection::{
+    SelectionOptions, is_single_name, matches_index, parse_patterns, resolve_patterns,
+};
 pub use self::waits::run_until_shutdown;
 pub use self::write::{check_write_prefix, commit_batch};
 use crate::access::Role;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
-use crate::index_permission::IndexPermission;
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{Response, create_json_response};
@@ -139,12 +140,10 @@ impl<'a> Request<'a> {
     /// Returns the indexes that the path selects, by name.
     async fn list_indexes(&self) -> Result<Vec<Index>, ApiError> {
         let patterns = self.parse_index_patterns()?.unwrap_or_else(|| vec!["*"]);
-        let mut indexes = self.api.service.list_indexes().await?;
-        let permission = IndexPermission::get_current();
-        permission.filter_listing(&mut indexes, &patterns)?;
-        SelectionOptions::from_parameters(&self.parameters)?.check_patterns(&patterns, &indexes)?;
-        indexes.retain(|index| is_selected(&patterns, |pattern| matches_index(pattern, index)));
-        indexes.sort_by(|left, right| left.definition.name.cmp(&right.definition.name));
-        Ok(indexes)
+        let options =
+            SelectionOptions::from_parameters(&self.parameters)?.with_defaults(self.route.endpoint);
+        let selection =
+            resolve_patterns(self.api.service.list_indexes().await?, &patterns, options)?;
+        Ok(selection.into_iter().map(|(index, _)| index).collect())
     }
 }

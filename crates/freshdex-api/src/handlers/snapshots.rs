@@ -10,7 +10,7 @@ use freshdex_core::{Error, Result};
 use http::StatusCode;
 use serde_json::{Value, json};
 
-use super::selection::{matches_index, parse_patterns};
+use super::selection::{SelectionOptions, parse_patterns, resolve_patterns};
 use super::{Request, repositories, restores};
 use crate::error::ApiError;
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
@@ -151,8 +151,16 @@ async fn create_snapshot(
             _ => selection.set_member(key, value, "snapshot")?,
         }
     }
-    let indexes =
-        selection.select_items(request.api.service.list_indexes().await?, matches_index)?;
+    let mut patterns = Vec::from_iter(selection.patterns.iter().map(String::as_str));
+    patterns.extend(patterns.is_empty().then_some("*"));
+    let mut options = SelectionOptions::for_any_index();
+    options.ignores_missing_names = selection.ignores_missing;
+    let indexes = resolve_patterns(
+        request.api.service.list_indexes().await?,
+        &patterns,
+        options,
+    )?;
+    let indexes = Vec::from_iter(indexes.into_iter().map(|(index, _)| index));
     let service = request.api.service.get_snapshot_service()?;
     let snapshot_id =
         (service.start_snapshot(repository_name, name, &indexes, metadata_json)).await?;

@@ -171,7 +171,13 @@ pub(super) fn write_inner_hits(
             if !request.sort.is_empty() {
                 output.push_raw(r#","sort":["#);
                 for (key, value) in request.sort.iter().zip(&hit.sort_values) {
-                    write_sort_value(output.push_separator(), &definition.schema, key, value);
+                    write_sort_value(
+                        output.push_separator(),
+                        &definition.schema,
+                        key,
+                        None,
+                        value,
+                    );
                 }
                 output.push_raw("]");
             }

@@ -16,6 +16,7 @@ use freshdex_core::service::Service;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, IndexDefinition, Result};
 
+use super::common_cursor::find_common_kinds;
 use super::sort::get_value_kind;
 use super::{ResponseFormat, Search};
 use crate::response::JsonBuffer;
@@ -39,14 +40,14 @@ pub struct MergedResults {
 
 /// A sort value in the user's units, which fields of different numeric types share.
 #[derive(Clone, Copy, Debug)]
-enum CommonValue<'a> {
+pub(super) enum CommonValue<'a> {
     Integer(i64),
     Float(f64),
     String(&'a str),
 }
 
 impl<'a> CommonValue<'a> {
-    fn new(scalar: &'a Scalar, kind: FieldKind) -> Self {
+    pub fn new(scalar: &'a Scalar, kind: FieldKind) -> Self {
         match (scalar, kind) {
             (Scalar::Integer(scaled), FieldKind::ScaledFloat { scaling_factor }) => {
                 Self::Float(*scaled as f64 / scaling_factor)
@@ -143,10 +144,13 @@ impl IndexResult {
     }
 }
 
+pub(super) fn is_number(kind: FieldKind) -> bool {
+    use FieldKind::*;
+    matches!(kind, Integer | Long | Float | Double | ScaledFloat { .. })
+}
+
 /// Returns whether values of the two types have a common order.
 fn are_comparable(left: FieldKind, right: FieldKind) -> bool {
-    use FieldKind::*;
-    let is_number = |kind| matches!(kind, Integer | Long | Float | Double | ScaledFloat { .. });
     std::mem::discriminant(&left) == std::mem::discriminant(&right)
         || (is_number(left) && is_number(right))
 }
@@ -251,7 +255,10 @@ impl MergedResults {
         for &(position, hit_index) in &self.order {
             hit_counts[position] = hit_index + 1;
         }
+        let list_kinds = |result: &IndexResult| result.list_value_kinds().collect();
+        let common_kinds = find_common_kinds(self.results.iter().map(list_kinds));
         for (result, hit_count) in self.results.iter_mut().zip(hit_counts) {
+            result.format.common_kinds.clone_from(&common_kinds);
             result.response.hits.truncate(hit_count);
             result.response.hits.shrink_to_fit();
         }

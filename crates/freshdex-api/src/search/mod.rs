@@ -5,6 +5,7 @@
 mod aggregation;
 mod analyzed_query;
 mod attribute_query;
+mod common_cursor;
 mod date_math;
 mod fields;
 mod function_score;
@@ -35,6 +36,7 @@ mod token_graph;
 mod vector_query;
 mod year_numbers;
 
+pub use common_cursor::IndexSet;
 pub use fields::{FieldOptions, filter_source};
 pub use merge::{IndexResult, MergedResults, check_mergeable};
 pub use pipeline::parse_pipeline;

@@ -28,6 +28,8 @@ pub(super) struct QueryParser<'a> {
     pub scope: Option<&'a SearchScope>,
     /// What the aliases of `scope` require of a row.
     pub alias_filter: Option<Query>,
+    /// The aliases that `_index` can match. It does not limit the filter of an alias.
+    pub permission: crate::index_permission::IndexPermission,
     /// The most expensive class among the parsed clauses.
     pub class: RequestClass,
     clause_count: usize,
@@ -227,6 +229,7 @@ impl<'a> QueryParser<'a> {
             clock,
             scope: None,
             alias_filter: None,
+            permission: Default::default(),
             class: RequestClass::Filter,
             clause_count: 0,
             expansion_count: 0,

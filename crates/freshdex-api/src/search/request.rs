@@ -220,7 +220,24 @@ pub fn parse_search(
             ));
         }
         Some(values) => {
-            request.search_after = Some(parse_search_after(schema, clock, &request.sort, values)?)
+            let parse_keys = |schema: &Schema| {
+                let mut keys = Vec::new();
+                if let Some(sort) = body
+                    .find_member("sort")
+                    .filter(|sort| **sort != JsonValue::Null)
+                {
+                    let mut parser = QueryParser::new(schema, clock);
+                    keys = parse_sort(&mut parser, sort)?;
+                }
+                if let Some(text) = parameters.find_text("sort") {
+                    keys.extend(parse_sort_parameter(schema, text)?);
+                }
+                Ok(keys)
+            };
+            let common_kinds = (scope.index_set.as_ref())
+                .map_or(&[][..], |index_set| index_set.get_common_kinds(parse_keys));
+            request.search_after =
+                parse_search_after(schema, clock, &request.sort, common_kinds, values)?
         }
     }
     if has_only_suggesters {

@@ -32,6 +32,8 @@ pub struct ResponseFormat {
     pub(super) is_total_integer: bool,
     /// The positions of the page among the merged hits of several indexes.
     pub(super) merged_page: std::ops::Range<usize>,
+    /// See [`super::common_cursor::find_common_kinds`]. It is empty for one index.
+    pub(super) common_kinds: Vec<Option<freshdex_core::schema::FieldKind>>,
     pub(super) deferred_aggregations: Option<Arc<super::merge::DeferredAggregations>>,
 }
 
@@ -229,8 +231,15 @@ impl ResponseFormat {
         }
         if !self.sort.is_empty() {
             output.push_raw(r#","sort":["#);
-            for (key, value) in self.sort.iter().zip(&hit.sort_values) {
-                write_sort_value(output.push_separator(), &definition.schema, key, value);
+            for (position, (key, value)) in self.sort.iter().zip(&hit.sort_values).enumerate() {
+                let common_kind = self.common_kinds.get(position).copied().flatten();
+                write_sort_value(
+                    output.push_separator(),
+                    &definition.schema,
+                    key,
+                    common_kind,
+                    value,
+                );
             }
             output.push_raw("]");
         }

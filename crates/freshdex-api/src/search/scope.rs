@@ -8,8 +8,10 @@ use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::source_filter::matches_wildcard;
 use freshdex_core::{Error, IndexDefinition, Result, Schema};
 
+use super::common_cursor::IndexSet;
 use super::date_math::RequestClock;
 use super::query::{QueryParser, apply_boost, match_any, parse_boost};
+use crate::index_permission::IndexPermission;
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 
 /// How a request has reached an index.
@@ -24,6 +26,10 @@ pub struct SearchScope {
     pub is_one_of_several: bool,
     /// Whether the hits are the rows of a change by query or a `_reindex`.
     pub is_change: bool,
+    /// Those indexes and this one.
+    pub index_set: Option<Arc<IndexSet>>,
+    /// The aliases that a request may test for.
+    pub permission: IndexPermission,
 }
 
 impl SearchScope {
@@ -40,6 +46,7 @@ impl SearchScope {
         Self {
             definition: Some(definition.clone()),
             filtered_aliases: aliases.unwrap_or_default(),
+            permission: IndexPermission::get_current(),
             ..Self::default()
         }
     }
@@ -56,11 +63,11 @@ impl SearchScope {
         })
     }
 
-    fn matches_name(&self, pattern: &str) -> bool {
+    fn matches_name(&self, pattern: &str, permission: &IndexPermission) -> bool {
         (self.definition.as_ref()).is_some_and(|definition| {
             definition
                 .list_names()
-                .any(|name| matches_wildcard(pattern, name))
+                .any(|name| matches_wildcard(pattern, name) && permission.permits_name(name))
         })
     }
 
@@ -78,7 +85,9 @@ impl SearchScope {
         let mut first_factor = None;
         for (pattern, value) in members {
             let factor = parse_boost(value)?;
-            first_factor = first_factor.or(self.matches_name(pattern).then_some(factor));
+            first_factor = first_factor.or(self
+                .matches_name(pattern, &self.permission)
+                .then_some(factor));
         }
         Ok(first_factor.unwrap_or(1.0))
     }
@@ -133,6 +142,7 @@ impl<'a> QueryParser<'a> {
             .map(|(name, json)| self.parse_alias_filter(name, json));
         let filters: Vec<_> = filters.collect::<Result<_>>()?;
         self.named_queries.clear();
+        self.permission = scope.permission.clone();
         self.alias_filter = match <[_; 1]>::try_from(filters) {
             Ok([filter]) => Some(filter),
             Err(filters) => (!filters.is_empty()).then(|| match_any(filters)),
@@ -172,7 +182,9 @@ impl<'a> QueryParser<'a> {
         let mut is_match = false;
         for pattern in patterns {
             let pattern = super::query::expect_pattern(pattern, "_index")?;
-            is_match |= self.scope.is_some_and(|scope| scope.matches_name(pattern));
+            is_match |= self
+                .scope
+                .is_some_and(|scope| scope.matches_name(pattern, &self.permission));
         }
         Ok(match is_match {
             true => Query::MatchAll,

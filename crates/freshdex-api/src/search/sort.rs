@@ -17,8 +17,12 @@ use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
 use freshdex_core::{Error, FieldId, Result, Schema};
 use freshdex_script::ScriptValue;
 
+use super::common_cursor::{
+    CursorPosition, join_positions, parse_common_value, write_common_value,
+};
 use super::date_math::RequestClock;
 use super::geo_query::parse_distance_sort;
+use super::merge::is_number;
 use super::operand::OperandParser;
 use super::query::{Options, QueryParser, find_field_or_placeholder};
 use super::script::take_script_sort;
@@ -203,7 +207,7 @@ pub(super) fn parse_is_descending(order: &JsonValue<'_>) -> Result<bool> {
 }
 
 /// Returns the string that OpenSearch shows for a missing floating-point value.
-fn get_missing_float_text(key: &SortKey) -> &'static str {
+pub(super) fn get_missing_float_text(key: &SortKey) -> &'static str {
     if key.is_missing_highest() {
         "Infinity"
     } else {
@@ -215,8 +219,9 @@ pub(super) fn parse_search_after(
     schema: &Schema,
     clock: &RequestClock,
     keys: &[SortKey],
+    common_kinds: &[Option<FieldKind>],
     values: &JsonValue<'_>,
-) -> Result<Vec<SortValue>> {
+) -> Result<Option<Vec<SortValue>>> {
     let elements = values.expect_array("search_after")?;
     if elements.len() != keys.len() || keys.is_empty() {
         let expected = format!(
@@ -225,10 +230,14 @@ pub(super) fn parse_search_after(
         );
         return Err(values.create_type_error("search_after", &expected));
     }
-    keys.iter()
-        .zip(elements)
-        .map(|(key, value)| parse_sort_value(schema, clock, key, value))
-        .collect()
+    let parse_position = |(index, (key, value))| match common_kinds.get::<usize>(index) {
+        Some(&Some(common)) if is_number(get_value_kind(schema, key)) => {
+            parse_common_value(key, [get_value_kind(schema, key), common], value)
+        }
+        _ => parse_sort_value(schema, clock, key, value).map(CursorPosition::At),
+    };
+    let positions = keys.iter().zip(elements).enumerate().map(parse_position);
+    join_positions(positions.collect::<Result<_>>()?)
 }
 
 fn parse_sort_value(
@@ -297,6 +306,10 @@ fn parse_sort_value(
                     .unwrap_or(scaled),
             )
         }
+        // The cursor may be the value of a `float` in another index.
+        FieldKind::Float if field.get_options().is_half_float => {
+            Scalar::Float(parse_single_float(value, "search_after")?)
+        }
         _ => match coerce_text(field, text.into())? {
             Some(FieldValue::Integer(integer)) => Scalar::Integer(integer),
             Some(FieldValue::Float(float)) => Scalar::Float(float),
@@ -306,13 +319,24 @@ fn parse_sort_value(
     }))
 }
 
+/// Parses a number, and rounds it to 32 bits.
+pub(super) fn parse_single_float(value: &JsonValue<'_>, name: &str) -> Result<f64> {
+    let float = value.expect_text(name)?.trim_ascii().parse::<f32>().ok();
+    let float = float.filter(|float| float.is_finite()).map(f64::from);
+    float.ok_or_else(|| value.create_type_error(name, "a 32-bit floating-point number"))
+}
+
 pub(super) fn write_sort_value(
     output: &mut JsonBuffer,
     schema: &Schema,
     key: &SortKey,
+    common_kind: Option<FieldKind>,
     value: &SortValue,
 ) {
     let kind = get_value_kind(schema, key);
+    if let Some(common_kind) = common_kind {
+        return write_common_value(output, key, [kind, common_kind], value);
+    }
     match (value, kind) {
         (None, _) if kind.has_keywords() => output.push_raw("null"),
         (None, _) => match key.get_missing_integer(kind) {

@@ -15,6 +15,7 @@ use freshdex_core::{Error, ErrorKind, Schema};
 use super::{Api, ResponsePlan, build_response};
 use crate::budget::SourceQuota;
 use crate::error::ApiError;
+use crate::index_permission::IndexPermission;
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::JsonBuffer;
@@ -195,6 +196,10 @@ pub async fn parse_body(
     let work =
         move || parse_and_check().map_err(|error| ApiError::with_type("parsing_exception", error));
     let search = api.body_reader.run_sized_work(size_bytes, work).await?;
+    if search.request.has_partial_cursor() {
+        let feature = "[search_after] on a field whose numeric type differs between indexes";
+        (api.service.get_cluster_version()).check_feature(ClusterVersion::V5, feature)?;
+    }
     match search.version_4_feature {
         Some(_) => Box::pin(resolve_search(api, index, search)).await,
         None => Ok(search),
@@ -213,8 +218,10 @@ pub async fn resolve_search(
             .check_feature(ClusterVersion::V4, feature)?;
     }
     let definition = &index.definition;
-    let is_other_index =
-        |name: &&String| **name != definition.name && !definition.aliases.contains_key(*name);
+    let permission = IndexPermission::get_current();
+    let is_other_index = |name: &&String| {
+        !(permission.permits_name(name) && definition.list_names().any(|own| own == *name))
+    };
     if let Some(name) = search.index_names.iter().find(is_other_index) {
         return Err(ApiError::illegal_argument(format!(
             "[_index] of [more_like_this] must be the searched index, not [{name:.300}]"

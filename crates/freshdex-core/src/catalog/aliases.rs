@@ -6,10 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{is_selected, list_required_patterns};
+use super::{is_selected, list_required_patterns, matches_name, select_names};
 use crate::mapping::validate_index_name;
 use crate::schema::{Alias, Index};
-use crate::source_filter::matches_wildcard;
 use crate::{Error, ErrorKind, IndexDefinition, Result};
 
 /// The most pairs of an index and an alias in a cluster.
@@ -75,17 +74,22 @@ pub enum AliasOperation {
     AddWithFilter(Alias, String),
 }
 
-/// The aliases of every index, by the index's name.
+/// The aliases of every index, by the index's name, and the names of the closed indexes.
 #[derive(Clone, Debug, PartialEq)]
-pub struct AliasTable(pub BTreeMap<String, BTreeMap<String, Alias>>);
+pub struct AliasTable(
+    pub BTreeMap<String, BTreeMap<String, Alias>>,
+    pub BTreeSet<String>,
+);
 
 impl AliasTable {
     pub fn new<'a>(definitions: impl Iterator<Item = &'a IndexDefinition>) -> Self {
-        Self(
-            definitions
-                .map(|definition| (definition.name.clone(), definition.aliases.clone()))
-                .collect(),
-        )
+        let mut table = Self(BTreeMap::new(), BTreeSet::new());
+        for definition in definitions {
+            let name = &definition.name;
+            table.0.insert(name.clone(), definition.aliases.clone());
+            table.1.extend(definition.is_closed.then(|| name.clone()));
+        }
+        table
     }
 
     /// Returns the table after all `actions`. Their patterns refer to this table.
@@ -203,7 +207,7 @@ impl AliasTable {
         removed_count
     }
 
-    /// Returns the names of the indexes that the `patterns` of an action select.
+    /// Returns the names of the indexes that the `patterns` of an action select. A wildcard selects no closed index.
     pub fn match_indexes(&self, patterns: &[String]) -> Result<BTreeSet<&String>> {
         for pattern in list_required_patterns(patterns) {
             if self.0.values().any(|aliases| aliases.contains_key(pattern)) {
@@ -215,8 +219,9 @@ impl AliasTable {
                 return Err(Error::index_not_found(pattern));
             }
         }
-        let has_name =
-            |name: &&String| is_selected(patterns, |pattern| matches_name(pattern, name));
+        let has_name = |name: &&String| {
+            !select_names(patterns, &[name.as_str()], !self.1.contains(*name)).is_empty()
+        };
         let names = BTreeSet::from_iter(self.0.keys().filter(has_name));
         match names.is_empty() {
             true => Err(Error::index_not_found(&format!(
@@ -271,10 +276,6 @@ impl AliasTable {
         };
         next.0.keys().filter(is_affected).collect()
     }
-}
-
-fn matches_name(pattern: &str, name: &str) -> bool {
-    pattern == "_all" || matches_wildcard(pattern, name)
 }
 
 fn create_absent_error(pattern: &str) -> Error {

@@ -9,7 +9,7 @@ mod templates;
 use serde::{Deserialize, Serialize};
 
 pub use self::aliases::{Access, AliasAction, AliasOperation, AliasTable, resolve_name};
-pub use self::patterns::{is_selected, list_required_patterns};
+pub use self::patterns::{is_selected, list_required_patterns, matches_name, select_names};
 pub use self::replica_limit::{MIN_REPLICA_LIMIT, check_replica_limit};
 pub use self::stored_only_search::StoredOnlyFields;
 pub use self::templates::{IndexTemplate, TemplateKind, Templates};

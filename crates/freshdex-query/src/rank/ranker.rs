@@ -290,7 +290,7 @@ impl<'a> Ranker<'a> {
         (!has_score).then(|| CompetitiveRange {
             sort_key,
             source: self.sources[1],
-            first: first.map(|cells| cells[1]),
+            first: first.and_then(|cells| cells.get(1).copied()),
             last: Some(last[1]),
             excludes_last: false,
         })

@@ -96,7 +96,7 @@ pub(super) fn encode_search_after<'a>(
     sources: &[SortSource<'a>],
     values: &'a [SortValue],
 ) -> Result<SortCells<'a>> {
-    if values.len() != sources.len() {
+    if !(1..=sources.len()).contains(&values.len()) {
         let value_count = values.len();
         let key_count = sources.len();
         return Err(Error::invalid_request(format!(

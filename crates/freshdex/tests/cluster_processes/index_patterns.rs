@@ -107,8 +107,10 @@ async fn key_reaches_and_lists_only_the_names_of_its_patterns() -> Result<()> {
         ("DELETE /own-1/_alias/own-m*", ""),
         ("PUT /own-2", r#"{"aliases":{"own-foreign":{}}}"#),
         ("PUT /own-2", r#"{"aliases":{"other-live":{}}}"#),
-        ("PUT /o*/_alias/own-all", ""),
-        ("PUT /_all/_alias/own-all", ""),
+        ("PUT /other-1/_alias/own-all", ""),
+        ("GET /own-mixed/_doc/1", ""),
+        ("POST /own-mixed/_analyze", r#"{"text":"a"}"#),
+        ("GET /_cat/aliases/other-alias", ""),
         ("DELETE /own-1/_alias/*", ""),
         (
             "POST /_aliases",
@@ -177,6 +179,17 @@ async fn key_reaches_and_lists_only_the_names_of_its_patterns() -> Result<()> {
     send_line(tenant, "PUT /shared", r#"{"aliases":{"own-new":{}}}"#).await?;
     send_line(tenant, "PUT /own-*/_alias/own-all", "").await?;
     send_line(tenant, "DELETE /shared", "").await?;
+    for pattern in ["o*", "_all", "*,-shared*"] {
+        send_line(tenant, "PUT /shared", "").await?;
+        send_line(tenant, &format!("PUT /{pattern}/_alias/own-wide"), "").await?;
+        let aliases = tenants.operator.get_json("/_alias/own-wide").await?;
+        let names = Vec::from_iter(aliases.as_object().expect("indexes").keys());
+        let expected_count = if pattern == "_all" { 2 } else { 1 };
+        assert_eq!(names, ["own-1", "shared"][..expected_count], "{pattern}");
+        send_line(tenant, "DELETE /*/_alias/own-wide", "").await?;
+        assert_status(&tenants.operator, "GET /_alias/own-wide", "", 404).await;
+        send_line(tenant, "DELETE /shared", "").await?;
+    }
     Ok(())
 }
 
@@ -221,5 +234,188 @@ async fn key_reaches_no_context_or_task_of_other_patterns_through_any_node() -> 
     let scroll = first.post_json("/own-1/_search?scroll=5m", "").await?;
     let scroll = json!({"scroll_id": scroll["_scroll_id"]});
     second.post_json("/_search/scroll", scroll).await?;
+    Ok(())
+}
+
+/// Removes the members that differ between two runs of one request.
+fn remove_volatile_members(value: &mut Value) {
+    match value {
+        Value::Object(members) => {
+            for name in [
+                "took",
+                "uuid",
+                "_seq_no",
+                "_scroll_id",
+                "pit_id",
+                "creation_time",
+                "task",
+            ] {
+                members.remove(name);
+            }
+            members.values_mut().for_each(remove_volatile_members);
+        }
+        Value::Array(elements) => elements.iter_mut().for_each(remove_volatile_members),
+        _ => {}
+    }
+}
+
+/// Returns a request to each endpoint that takes an index or an alias, with `name` in that position.
+fn list_requests(name: &str) -> Vec<(String, String)> {
+    let alias_change = |action: &str, mut members: Value| {
+        members["indices"] = Vec::from_iter(name.split(',')).into();
+        json!({"actions": [{action: members}]}).to_string()
+    };
+    let reindex = |source: &str, destination: &str| {
+        json!({"source": {"index": source}, "dest": {"index": destination}}).to_string()
+    };
+    let all_rows = r#"{"query":{"match_all":{}}}"#;
+    let requests = [
+        ("GET /@", ""),
+        ("GET /@?allow_no_indices=false&expand_wildcards=all", ""),
+        ("GET /@/_mapping", ""),
+        ("GET /@/_settings?ignore_unavailable", ""),
+        ("GET /@/_alias", ""),
+        ("GET /_alias/@", ""),
+        (
+            "GET /@/_stats/docs?filter_path=indices.*.primaries.docs.count",
+            "",
+        ),
+        ("GET /_cat/indices/@?format=json&h=index", ""),
+        ("GET /_cat/shards/@?format=json&h=index", ""),
+        ("GET /_cat/recovery/@?format=json&h=index", ""),
+        ("GET /_cat/aliases/@?format=json", ""),
+        (
+            "GET /_cluster/health/@?timeout=0s&filter_path=active_primary_shards,timed_out",
+            "",
+        ),
+        ("GET /@/_doc/1", ""),
+        ("GET /@/_source/1", ""),
+        ("POST /_mget", r#"{"docs":[{"_index":"@","_id":"1"}]}"#),
+        ("GET /@/_search", ""),
+        (
+            "GET /@/_search?allow_no_indices=false&expand_wildcards=all",
+            "",
+        ),
+        ("GET /@/_count?ignore_unavailable", ""),
+        ("POST /_msearch", "{\"index\":\"@\"}\n{}\n"),
+        (
+            "POST /own-1/_search",
+            r#"{"query":{"term":{"_index":"@"}}}"#,
+        ),
+        ("POST /own-1/_search", r#"{"indices_boost":[{"@":2}]}"#),
+        (
+            "POST /own-1/_count",
+            r#"{"query":{"more_like_this":{"fields":["title"],"like":[{"_index":"@","_id":"1"}]}}}"#,
+        ),
+        ("GET /@/_search?scroll=1m", ""),
+        ("POST /@/_search/point_in_time?keep_alive=1m", ""),
+        ("POST /@/_analyze", r#"{"text":"a"}"#),
+        ("GET /_freshdex/rebuild/@", ""),
+        ("POST /_freshdex/rebuild/@", r#"{"unknown":1}"#),
+        ("POST /_freshdex/export/@", ""),
+        ("PUT /_snapshot/store/first", r#"{"indices":"@"}"#),
+        ("POST /@/_refresh", ""),
+        ("POST /@/_flush", ""),
+        ("POST /@/_forcemerge", ""),
+        ("PUT /@/_mapping", r#"{"properties":{}}"#),
+        ("PUT /@/_settings", r#"{"refresh_interval":"2s"}"#),
+        ("PUT /@/_doc/2", "{}"),
+        ("PUT /@/_create/2", "{}"),
+        ("POST /@/_update/2", r#"{"doc":{}}"#),
+        ("DELETE /@/_doc/2", ""),
+        (
+            "POST /_bulk",
+            "{\"delete\":{\"_index\":\"@\",\"_id\":\"2\"}}\n",
+        ),
+        ("POST /@/_update_by_query?ignore_unavailable", all_rows),
+        ("POST /@/_delete_by_query", r#"{"query":{"match_none":{}}}"#),
+        ("POST /_reindex", &reindex(name, "own-1")),
+        ("POST /_reindex", &reindex("own-1", name)),
+        ("PUT /@/_alias/own-new", ""),
+        ("DELETE /@/_alias/own-new", ""),
+        ("DELETE /own-1/_alias/@", ""),
+        (
+            "POST /_aliases",
+            &alias_change(
+                "add",
+                json!({"alias": "own-new", "filter": {"match_all": {}}}),
+            ),
+        ),
+        (
+            "POST /_aliases",
+            &alias_change("remove", json!({"alias": "own-new", "must_exist": false})),
+        ),
+        ("POST /@/_close", ""),
+        ("POST /@/_open", ""),
+        ("PUT /@", ""),
+        ("DELETE /@", ""),
+        ("POST /_aliases", &alias_change("remove_index", json!({}))),
+        ("GET /_tasks", ""),
+    ];
+    (requests.iter())
+        .map(|(request_line, body)| (request_line.replace('@', name), body.replace('@', name)))
+        .collect()
+}
+
+#[tokio::test]
+async fn responses_do_not_depend_on_the_names_outside_of_the_patterns() -> Result<()> {
+    let tenants = start_tenants().await?;
+    let (operator, tenant) = (&tenants.operator, &tenants.tenant[0]);
+    let mut runs = Vec::new();
+    for has_other_names in [true, false] {
+        let mut responses = Vec::new();
+        for name in [
+            "*",
+            "_all",
+            "other-1",
+            "other-alias",
+            "other-*",
+            "own-f*",
+            "own-1,other-1",
+            "own-*,other-*",
+            "own-*,-other-1",
+            "own-*,-other-*",
+            "own-*,-other-alias",
+        ] {
+            send_line(operator, "DELETE /own-1?ignore_unavailable", "").await?;
+            let aliases = match has_other_names {
+                true => json!({"other-alias": {}}),
+                false => json!({}),
+            };
+            let body = json!({"settings": {"number_of_shards": 1, "number_of_replicas": 0}, "aliases": aliases});
+            operator.send_request(Method::PUT, "/own-1", body).await?;
+            (operator.post_json("/own-1/_doc/1", json!({"title": "desk"}))).await?;
+            for (request_line, body) in list_requests(name) {
+                let mut result = send_line(tenant, &request_line, &body).await;
+                result.iter_mut().for_each(remove_volatile_members);
+                responses.push(format!("{request_line} {body}: {result:?}"));
+            }
+        }
+        runs.push(responses);
+        if has_other_names {
+            let other = operator.get_json("/other-1/_search").await?;
+            assert_eq!(other["hits"]["hits"][0]["_source"], json!({"count": 1}));
+            send_line(operator, "DELETE /other-1", "").await?;
+        }
+    }
+    for (with_names, without_names) in runs[0].iter().zip(&runs[1]) {
+        assert_eq!(with_names, without_names);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn key_creates_its_index_with_the_aliases_of_a_template() -> Result<()> {
+    let tenants = start_tenants().await?;
+    let template = r#"{"index_patterns":["own-*"],"template":{"aliases":{"other-all":{}}}}"#;
+    send_line(&tenants.operator, "PUT /_index_template/all", template).await?;
+    let tenant = &tenants.tenant[0];
+    assert_status(tenant, "PUT /own-2", r#"{"aliases":{"other-all":{}}}"#, 403).await;
+    send_line(tenant, "PUT /own-2", r#"{"aliases":{"{index}-live":{}}}"#).await?;
+    let aliases = tenants.operator.get_json("/own-2/_alias").await?;
+    assert_eq!(
+        aliases["own-2"]["aliases"],
+        json!({"other-all": {}, "own-2-live": {}})
+    );
     Ok(())
 }

@@ -146,3 +146,188 @@ async fn sort_across_indexes_compares_numbers_of_different_types_and_refuses_oth
     assert!(error.to_string().contains("is closed"), "{error}");
     Ok(())
 }
+
+/// Returns the `_id` of each hit of the pages of size 1.
+async fn read_pages(client: &Client, path: &str, sort: &Value) -> Result<Vec<Value>> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let mut cursor = "null".to_owned();
+    let mut keys = Vec::new();
+    loop {
+        let body = format!(r#"{{"size":1,"sort":{sort},"search_after":{cursor}}}"#);
+        let request = http.post(format!("{}{path}", client.get_url()));
+        let request = request
+            .header("content-type", "application/json")
+            .body(body.clone());
+        let text = request.send().await?.error_for_status()?.text().await?;
+        // `serde_json` can change the last bit of a float, so the cursor is copied as text.
+        let Some((_, rest)) = text.split_once(r#""sort":"#) else {
+            return Ok(keys);
+        };
+        cursor = rest[..=rest.find(']').expect("an array")].to_owned();
+        let key = serde_json::from_str::<Value>(&text)?["hits"]["hits"][0]["_id"].take();
+        assert!(!keys.contains(&key), "{path} {body} repeats {key}");
+        keys.push(key);
+    }
+}
+
+#[tokio::test]
+async fn pages_over_different_numeric_types_have_each_row_once() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let indexes = [
+        (
+            "integer",
+            json!([null, i32::MIN, -1, 10, 10, i32::MAX, null]),
+        ),
+        (
+            "long",
+            json!([i32::MIN, 10, i32::MAX, 1_i64 << 53, (1_i64 << 53) + 1, null]),
+        ),
+        (
+            "float",
+            json!([null, -1e30, 0.1, 0.9999, 10, 10.5, 3e10, 1e30]),
+        ),
+        ("half_float", json!([0.1, 1, 10, null])),
+        (
+            "double",
+            json!([-1.5, 0.1, 0.105, 10, 2147483647.5, 9007199254740992.0, null]),
+        ),
+        ("scaled_float", json!([0.1, 0.11, 10, 10.5, null])),
+        ("unmapped", json!([null, null])),
+    ];
+    for (position, (name, prices)) in indexes.iter().enumerate() {
+        let properties = match *name {
+            "unmapped" => json!({}),
+            "scaled_float" => json!({"price": {"type": name, "scaling_factor": 100}}),
+            _ => json!({"price": {"type": name}}),
+        };
+        let body =
+            json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": properties}});
+        (client.send_request(Method::PUT, &format!("/{name}"), body)).await?;
+        let format_item = |(number, price)| {
+            let action = json!({"index": {"_id": format!("{number}-{position}")}});
+            format!("{action}\n{}\n", json!({"price": price}))
+        };
+        let prices = prices.as_array().expect("prices").iter().enumerate();
+        let bulk: String = prices.map(format_item).collect();
+        let response = client.post_json(&format!("/{name}/_bulk"), bulk).await?;
+        assert_eq!(response["errors"], false, "{response}");
+    }
+    let mut expressions = vec!["_all".to_owned()];
+    for (position, (first, _)) in indexes.iter().enumerate() {
+        let others = indexes[position + 1..].iter();
+        expressions.extend(others.map(|(second, _)| format!("{first},{second}")));
+    }
+    let check_expression = async |expression: &String| {
+        for (order, missing) in [
+            ("asc", "_last"),
+            ("asc", "_first"),
+            ("desc", "_last"),
+            ("desc", "_first"),
+        ] {
+            let path = format!("/{expression}/_search");
+            let sort = json!([{"price": {"order": order, "missing": missing, "unmapped_type": "long"}}, "_id"]);
+            let all_hits = client
+                .post_json(&path, json!({"size": 100, "sort": sort}))
+                .await?;
+            let keys = read_pages(client, &path, &sort).await?;
+            assert_eq!(json!(keys), list_values(&all_hits, "/_id"), "{path} {sort}");
+        }
+        anyhow::Ok(())
+    };
+    futures::future::try_join_all(expressions.iter().map(check_expression)).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn pages_of_a_composite_with_formatted_dates_have_each_bucket_once() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let body = json!({"mappings": {"properties": {"sold": {"type": "date"}}}});
+    client.send_request(Method::PUT, "/rows", body).await?;
+    // Berlin's clocks show 02:30 twice on October 25.
+    for time in ["24T12:00", "25T00:30", "25T01:30", "26T12:00", "27T03:00"] {
+        let row = json!({"sold": format!("2026-10-{time}:00Z")});
+        client.post_json("/rows/_doc", row).await?;
+    }
+    let mut sources = Vec::new();
+    for format in [
+        "epoch_millis",
+        "epoch_second",
+        "yyyy-MM",
+        "yyyy-MM-dd",
+        "yyyy-MM-dd HH:mm",
+        "date_time_no_millis",
+    ] {
+        sources.push(json!({"terms": {"field": "sold", "format": format}}));
+        for (interval, time_zone, offset) in [
+            ("day", "Europe/Berlin", "0h"),
+            ("hour", "Europe/Berlin", "0h"),
+            ("day", "-05:00", "-6h"),
+            ("day", "UTC", "+6h"),
+        ] {
+            sources.push(json!({"date_histogram": {
+                "field": "sold", "format": format, "calendar_interval": interval, "time_zone": time_zone, "offset": offset,
+            }}));
+        }
+    }
+    for (mut source, order) in sources
+        .into_iter()
+        .flat_map(|source| [(source.clone(), "asc"), (source, "desc")])
+    {
+        for parameters in source.as_object_mut().expect("a source").values_mut() {
+            parameters["order"] = json!(order);
+        }
+        let read_page = async |composite: &Value| {
+            let body = json!({"size": 0, "aggs": {"pages": {"composite": composite}}});
+            anyhow::Ok(
+                client.post_json("/rows/_search", body).await?["aggregations"]["pages"].take(),
+            )
+        };
+        let mut composite = json!({"sources": [{"sold": source}]});
+        let all_buckets = read_page(&composite).await?["buckets"].take();
+        composite["size"] = json!(1);
+        for bucket in all_buckets.as_array().expect("buckets") {
+            let page = read_page(&composite).await?;
+            assert_eq!(page["buckets"], json!([bucket]), "{composite}");
+            composite["after"] = page["after_key"].clone();
+        }
+        assert_eq!(
+            read_page(&composite).await?["buckets"],
+            json!([]),
+            "{composite}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn exclusion_removes_an_index_that_an_alias_has_selected() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for name in ["new", "old"] {
+        let body = json!({"aliases": {"shop-all": {}, format!("shop-{name}"): {}}});
+        (client.send_request(Method::PUT, &format!("/{name}"), body)).await?;
+        client.post_json(&format!("/{name}/_doc"), "{}").await?;
+    }
+    for expression in [
+        "shop-*,-old",
+        "shop-all,-o*",
+        "shop-all,n*,-old",
+        "*,-shop-o*",
+        "shop-*,-shop-all,-shop-old",
+    ] {
+        let response = client.get_json(&format!("/{expression}/_search")).await?;
+        assert_eq!(
+            list_values(&response, "/_index"),
+            json!(["new"]),
+            "{expression}"
+        );
+        let path = format!("/_cat/indices/{expression}?format=json&h=index");
+        assert_eq!(client.get_json(&path).await?, json!([{"index": "new"}]));
+    }
+    Ok(())
+}

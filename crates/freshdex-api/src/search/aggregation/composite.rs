@@ -21,7 +21,7 @@ use super::{AggregationParser, Definition, ParsedKind};
 use crate::limits::{MAX_BUCKET_COUNT, MAX_NAME_BYTES, MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
 use crate::search::query::expect_single_member;
-use crate::search::sort::{parse_is_descending, write_scalar};
+use crate::search::sort::{parse_is_descending, parse_single_float, write_scalar};
 
 const DEFAULT_SIZE: u32 = 10;
 
@@ -189,6 +189,11 @@ fn parse_cursor<'a>(
             let tile = Tile::parse_text(value.expect_text(name)?).filter(|tile| tile.zoom == zoom);
             tile.map(|tile| Scalar::Integer(tile.encode_key()))
         }
+        (JsonValue::String(text), grouping, FieldKind::Date)
+            if let Some(key) = find_date_key(&source.format, grouping, text) =>
+        {
+            Some(key)
+        }
         (JsonValue::String(_), CompositeGrouping::Histogram { .. }, FieldKind::Date) => Some(
             Scalar::Float(operands.parse_date(value, Rounding::Down)? as f64),
         ),
@@ -198,12 +203,29 @@ fn parse_cursor<'a>(
         (JsonValue::Number(_), _, FieldKind::Date) => Some(Scalar::Integer(
             value.expect_integer(name, i64::MIN..=i64::MAX)?,
         )),
+        // The key may be the value of a `float` in another index.
+        _ if source.field.get_options().is_half_float => {
+            Some(Scalar::Float(parse_single_float(value, name)?))
+        }
         _ => operands.parse_indexed_value(value)?,
     };
     let cursor = cursor.ok_or_else(|| {
         value.create_type_error(&format!("after.{name}"), "a value of its source")
     })?;
     Ok(Some(cursor))
+}
+
+/// Returns the key that a formatted date stands for. A format may show several keys as the same `text`.
+fn find_date_key(format: &ValueFormat, grouping: &CompositeGrouping, text: &str) -> Option<Scalar> {
+    Some(match grouping {
+        CompositeGrouping::Terms => Scalar::Integer(format.find_formatted_date(text, None)?),
+        CompositeGrouping::Histogram { .. } => {
+            Scalar::Float(format.find_formatted_date(text, None)? as f64)
+        }
+        CompositeGrouping::DateHistogram(buckets) => {
+            Scalar::Integer(format.find_formatted_date(text, Some(buckets))?)
+        }
+    })
 }
 
 struct SourceFormat {
@@ -230,9 +252,15 @@ struct CompositeFormat {
 }
 
 impl CompositeFormat {
-    fn write_key(&self, output: &mut JsonBuffer, key: &str) {
+    /// If the key `is_cursor`, a date whose formatted text stands for another key is written in milliseconds.
+    fn write_key(&self, output: &mut JsonBuffer, key: &str, is_cursor: bool) {
         output.push_raw("{");
-        for (source, value) in self.sources.iter().zip(self.composite.decode_key(key)) {
+        let sources = self.sources.iter().zip(&self.composite.sources);
+        for ((source, parameters), value) in sources.zip(self.composite.decode_key(key)) {
+            let is_ambiguous = |value: &Scalar| {
+                let text = source.format_value(value);
+                find_date_key(&source.values, &parameters.grouping, &text).as_ref() != Some(value)
+            };
             output
                 .push_separator()
                 .push_string(&source.name)
@@ -241,6 +269,9 @@ impl CompositeFormat {
                 (None, _) => output.push_raw("null"),
                 (Some(value @ Scalar::Integer(_)), FieldKind::Boolean) => {
                     output.push_raw(source.format_value(&value))
+                }
+                (Some(value), FieldKind::Date) if is_cursor && is_ambiguous(&value) => {
+                    write_scalar(output, FieldKind::Date, &value)
                 }
                 (Some(value), _) if source.formats_dates || source.zoom.is_some() => {
                     output.push_string(&source.format_value(&value))
@@ -272,11 +303,11 @@ impl ResultFormat for CompositeFormat {
             ..
         } = result
         {
-            self.write_key(output.push_raw(r#""after_key":"#), key);
+            self.write_key(output.push_raw(r#""after_key":"#), key, true);
         }
         context.write_buckets(output, result, None, |output, key| {
             if let Scalar::String(key) = key {
-                self.write_key(output.push_raw(r#""key":"#), key);
+                self.write_key(output.push_raw(r#""key":"#), key, false);
             }
         })
     }

@@ -1,7 +1,7 @@
 //! How the response shows the values of a field.
 
 use freshdex_core::Result;
-use freshdex_core::date::{DateFormat, NamedTimeZone};
+use freshdex_core::date::{DateBuckets, DateFormat, NamedTimeZone, Rounding};
 use freshdex_core::ip::format_keyword;
 use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::value::Scalar;
@@ -57,6 +57,24 @@ impl ValueFormat {
             Some((format, None)) => Some(format.format_millis(value)),
             None => (self.kind == FieldKind::Boolean).then(|| (value != 0).to_string()),
         }
+    }
+
+    /// Returns a date that [`Self::format_integer`] shows as `text`. With `buckets`, it is the key of one of them.
+    pub fn find_formatted_date(&self, text: &str, buckets: Option<&DateBuckets>) -> Option<i64> {
+        let (format, time_zone) = self.dates.as_deref()?;
+        let millis = format.parse_text(text, Rounding::Down)?;
+        // An epoch time, or a text with an offset, is not local.
+        let local_millis = (time_zone.as_ref()).and_then(|zone| zone.convert_local_millis(millis));
+        let round_up = |millis| match buckets {
+            Some(buckets) => match buckets.find_key(millis)? {
+                key if key < millis => buckets.find_next_key(key),
+                key => Some(key),
+            },
+            None => Some(millis),
+        };
+        (local_millis.into_iter().chain([millis]))
+            .filter_map(round_up)
+            .find(|&millis| self.format_integer(millis).as_deref() == Some(text))
     }
 
     /// Like [`Self::format_integer`].
