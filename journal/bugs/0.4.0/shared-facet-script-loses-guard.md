@@ -8,7 +8,7 @@
 
 **Fix.** `filter/guarded.rs` joins the fallible conjuncts into one leaf, which knows the others. After a failure it evaluates the whole filter in three-valued logic, and fails the search only for a row that stays undecided. Fallible conjuncts are not shared. This also covers `post_filter`, optional clauses, the filters of functions and of `knn`, and `min_score` over a function.
 
-**Rejected.** Ordering the scripts last in each plan, which every new plan would have to repeat.
+**Rejected.** Ordering the scripts last in each plan, which every new plan would have to repeat. The first version evaluated a whole batch before it reported a failure, so an endless loop got 504 instead of 400; the differential test found that.
 
 **Test.** `tests/model/script_failures.rs`, under each plan.
 

@@ -10,7 +10,6 @@ use freshdex_core::RowId;
 use super::Filter;
 use super::score::ScoreFilter;
 use crate::Budget;
-use crate::row_set::retain_rows;
 
 pub(crate) struct GuardedFilter<'a> {
     /// The infallible conjuncts. They also accompany this leaf, so it evaluates them only after a failure.
@@ -100,17 +99,28 @@ impl<'a> GuardedFilter<'a> {
             return;
         }
         self.guard.retain_matches(row_ids);
-        let outcomes = self.evaluate_filter(&self.fallible, row_ids);
-        let failure = (outcomes.iter().zip(&*row_ids)).find_map(|pair| match pair {
-            (Outcome::Failure(leaf), &row_id) => Some((leaf, row_id)),
-            _ => None,
-        });
-        if let Some((leaf, row_id)) = failure {
-            // This repeats the failure without suppressing it.
-            leaf.matches_row(row_id);
+        let candidates = std::mem::take(row_ids);
+        // A failure can take as long as a script's limit, so the batches start small and end at the first decisive one.
+        let mut start = 0;
+        while start < candidates.len() {
+            let batch = &candidates[start..candidates.len().min(2 * start + 1)];
+            for (outcome, &row_id) in self
+                .evaluate_filter(&self.fallible, batch)
+                .iter()
+                .zip(batch)
+            {
+                match outcome {
+                    Outcome::Match => row_ids.push(row_id),
+                    Outcome::Mismatch => {}
+                    Outcome::Failure(leaf) => {
+                        // This repeats the failure without suppressing it.
+                        leaf.matches_row(row_id);
+                        return;
+                    }
+                }
+            }
+            start += batch.len();
         }
-        let mut outcomes = outcomes.iter();
-        retain_rows(row_ids, |_| matches!(outcomes.next(), Some(Outcome::Match)));
     }
 
     /// Returns the outcome for each of `row_ids`.

@@ -28,7 +28,7 @@ fn create_harness() -> Harness {
         let words = WORDS.iter().zip([2, 3, 7]);
         let words = words.map(|(word, divisor)| format!("{word} ").repeat((index % divisor) as _));
         let mut document = json!({"category": "c1", "description": String::from_iter(words)});
-        if index % 5 > 0 {
+        if !index.is_multiple_of(5) {
             document["price"] = json!(index);
             document["title"] = json!("kettle");
             document["category"] = json!("c0");
