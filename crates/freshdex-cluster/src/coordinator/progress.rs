@@ -22,6 +22,7 @@ use super::exclusions::BlockedTakeovers;
 use super::health::HealthSummary;
 use super::view::{IndexRoutes, LOST_TABLE_ROUTE};
 use crate::catalog::{IndexPublication, NodeId, Placement, Watermark};
+use crate::flow::heap_pressure::EXHAUSTED_MEMORY_PRESSURE;
 use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
 use crate::timings::TIMINGS;
 
@@ -183,11 +184,15 @@ impl ShardProgress {
                 } else {
                     MAX_STANDBY_PRESSURE
                 };
-                replica.is_pressure_ignored =
-                    placement.owner != Some(from) && report.pressure > max_pressure;
-                replica.is_pressure_shared = report.state == ReplicaState::SharedBacklog;
+                // Further writes would kill a standby without memory, and any node that replaced it.
+                let lacks_memory = report.pressure == EXHAUSTED_MEMORY_PRESSURE;
+                replica.is_pressure_ignored = placement.owner != Some(from)
+                    && report.pressure > max_pressure
+                    && !lacks_memory;
+                let has_shared_backlog = report.state == ReplicaState::SharedBacklog;
+                replica.is_pressure_shared = has_shared_backlog || lacks_memory;
                 replica.is_saturated =
-                    report.state == ReplicaState::Saturated || replica.is_pressure_shared;
+                    report.state == ReplicaState::Saturated || has_shared_backlog;
                 replica.report_time = now;
             }
             Some(watermark)

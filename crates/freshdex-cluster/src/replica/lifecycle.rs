@@ -35,6 +35,7 @@ use super::{
 use crate::catalog::{Placement, ShardKey};
 use crate::commit::history::History;
 use crate::commit::participant::ShardParticipant;
+use crate::flow::heap_pressure::EXHAUSTED_MEMORY_PRESSURE;
 use crate::metrics::Counter;
 use crate::replica::message::WARNING_PREFIX;
 use crate::rpc::Context;
@@ -645,6 +646,8 @@ impl Replica {
                 Role::Owner(owner) => pressure
                     .max(owner.stream.catch_up_pressure.get_pressure())
                     .max(heap_pressure),
+                // The coordinator would take a standby's lower heap pressure for a slow disk or link.
+                _ if heap_pressure == EXHAUSTED_MEMORY_PRESSURE => pressure.max(heap_pressure),
                 _ => pressure,
             },
             owner,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_check::client::Client;
 use freshdex_check::cluster::{CacheFault, Cluster, Process};
 use freshdex_check::wait_until;
 use http::Method;
@@ -141,15 +142,15 @@ async fn index_whose_log_exhausts_the_memory_is_quarantined() -> Result<()> {
     restart_until_quarantined(&cluster).await.map(drop)
 }
 
-/// Each row has 4 MB of keywords, which stay in memory.
-#[tokio::test]
-async fn full_heap_refuses_all_writes_but_deletes() -> Result<()> {
-    let (_directory, options) = create_options(1, &["--memory-mib=512"])?;
-    let cluster = Cluster::start(options).await?;
-    let client = &cluster.get_clients()[0];
+async fn create_completion_index(client: &Client) -> Result<()> {
     let field = json!({"type": "completion", "contexts": [{"name": "shop", "type": "category"}]});
-    let body = json!({"mappings": {"properties": {"suggest": field}}});
+    let body = json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": {"suggest": field}}});
     client.send_request(Method::PUT, "/large", body).await?;
+    Ok(())
+}
+
+/// Writes rows with 4 MB of keywords, which stay in memory, until one is refused for that. Returns their number.
+async fn fill_heap(client: &Client) -> Result<usize> {
     let mut row_count = 0;
     loop {
         ensure!(row_count < 200, "800 MB of keywords were accepted");
@@ -157,10 +158,42 @@ async fn full_heap_refuses_all_writes_but_deletes() -> Result<()> {
         let source = json!({"suggest": {"input": inputs, "contexts": {"shop": "s".repeat(2000)}}});
         match (client.post_json(&format!("/large/_doc/{row_count}"), source)).await {
             Ok(_) => row_count += 1,
-            Err(error) if error.to_string().contains("accepts only deletes") => break,
+            Err(error) if error.to_string().contains("accepts only deletes") => {
+                return Ok(row_count);
+            }
             Err(error) => ensure!(error.to_string().contains("429"), "{error}"),
         }
     }
+}
+
+#[tokio::test]
+async fn full_heap_of_a_standby_refuses_writes() -> Result<()> {
+    let (_directory, options) = create_options(2, &[])?;
+    let mut cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[1].clone();
+    create_completion_index(client).await?;
+    // The other node takes the shard over, if it is not its owner yet.
+    cluster.kill_nodes(&[0], CacheFault::Intact).await?;
+    let _standby = start_node(&cluster, 512)?;
+    wait_until(TIMEOUT, async || {
+        let health = client.get_json("/_cluster/health").await?;
+        ensure!(
+            health["status"] == "green" && health["number_of_nodes"] == 2,
+            "{health}"
+        );
+        check_row_count(&cluster, "large", 0).await
+    })
+    .await?;
+    fill_heap(client).await.map(drop)
+}
+
+#[tokio::test]
+async fn full_heap_refuses_all_writes_but_deletes() -> Result<()> {
+    let (_directory, options) = create_options(1, &["--memory-mib=512"])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    create_completion_index(client).await?;
+    let row_count = fill_heap(client).await?;
     wait_until(TIMEOUT, async || {
         Ok(client
             .send_request(Method::DELETE, "/large/_doc/0", "")
