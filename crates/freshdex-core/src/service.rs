@@ -411,6 +411,9 @@ pub struct ShardStatus {
     #[serde(default)]
     pub unassigned_standby_count: usize,
     pub read_timestamp: Timestamp,
+    /// Whether the shard is red because of an error of its owner, which `reason` names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed_owner: bool,
     /// Whether `tiers` is zero because no owner has reported to this coordinator.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unknown_sizes: bool,

@@ -214,7 +214,7 @@ impl Cluster {
     }
 
     /// Returns what those clocks read at `time`.
-    pub(crate) fn convert_to_wall_millis(&self, time: Instant) -> i64 {
+    pub fn convert_to_wall_millis(&self, time: Instant) -> i64 {
         let origin = self.wall_clock_origin.get();
         (convert_to_wall_micros(*origin.expect("the clocks are synchronized"), time) / 1000) as i64
     }

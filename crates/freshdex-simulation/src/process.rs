@@ -39,6 +39,8 @@ pub struct Process {
     clock_error: Arc<Mutex<ClockError>>,
     /// Set if the wall clock is right: the virtual time at which it reads [`WALL_CLOCK_ORIGIN_MICROS`].
     pub(crate) wall_clock_origin: OnceLock<Instant>,
+    /// Is added to a wall clock with `wall_clock_origin`.
+    wall_clock_error_seconds: Mutex<i64>,
 }
 
 /// How far the monotonic clock is from the environment's.
@@ -71,6 +73,7 @@ impl Process {
             delayed_job_count: Mutex::new(0),
             clock_error: Arc::default(),
             wall_clock_origin: OnceLock::new(),
+            wall_clock_error_seconds: Mutex::new(0),
         };
         process.randomize_wall_clock(random);
         Arc::new(process)
@@ -82,6 +85,11 @@ impl Process {
         let offset_ms = random.draw_value(-limit_ms..limit_ms);
         self.environment
             .set_wall_clock_origin((WALL_CLOCK_ORIGIN_MICROS + offset_ms * 1000) as u64);
+    }
+
+    /// Puts a synchronized wall clock `error_seconds` ahead of the right time.
+    pub fn set_wall_clock_error(&self, error_seconds: i64) {
+        *self.wall_clock_error_seconds.lock() = error_seconds;
     }
 
     /// Moves the monotonic clock forward, which puts this node's timestamps ahead of the other nodes'.
@@ -177,7 +185,8 @@ impl Environment for Process {
 
     fn get_wall_clock_micros(&self) -> u64 {
         match self.wall_clock_origin.get() {
-            Some(origin) => convert_to_wall_micros(*origin, Instant::now()),
+            Some(origin) => convert_to_wall_micros(*origin, Instant::now())
+                .saturating_add_signed(*self.wall_clock_error_seconds.lock() * 1_000_000),
             None => self.environment.get_wall_clock_micros(),
         }
     }

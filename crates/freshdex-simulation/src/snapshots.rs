@@ -63,7 +63,7 @@ pub struct Operator {
     inventory: Arc<Mutex<Inventory>>,
 }
 
-fn create_target(source_name: &str, name: &str) -> RestoreTarget {
+pub fn create_target(source_name: &str, name: &str) -> RestoreTarget {
     RestoreTarget {
         source_name: source_name.to_owned(),
         name: name.to_owned(),
@@ -72,7 +72,7 @@ fn create_target(source_name: &str, name: &str) -> RestoreTarget {
     }
 }
 
-async fn update_settings(node: &Node, name: &str, settings: Value) -> Result<Index, Error> {
+pub async fn update_settings(node: &Node, name: &str, settings: Value) -> Result<Index, Error> {
     let update = SettingsUpdate::parse_body(settings.to_string().as_bytes())?;
     node.update_settings(name, &update).await
 }

@@ -158,6 +158,7 @@ mod tests {
             standbys: vec![],
             recovering_standbys: vec!["b".into()],
             recoveries: from_value(recoveries).unwrap(),
+            has_failed_owner: false,
             has_unknown_sizes: false,
             unassigned_standby_count: 0,
             read_timestamp: Default::default(),

@@ -444,6 +444,7 @@ impl Service for MockService {
             recovering_standbys: Vec::new(),
             has_unknown_sizes: self.state.lock().has_unknown_sizes,
             unassigned_standby_count: 0,
+            has_failed_owner: false,
             read_timestamp: Timestamp::ZERO,
             tiers: TierStatistics {
                 row_count: 10,

@@ -307,6 +307,8 @@ impl Coordinator {
                 .list_replicas()
                 .filter_map(find_recovery)
                 .collect(),
+            has_failed_owner: health == Health::Red
+                && self.find_failure(key, placement.owner).is_some(),
             has_unknown_sizes: progress.shards[key.shard_id as usize].tiers.is_none(),
             unassigned_standby_count: self
                 .count_desired_replicas(index)

@@ -18,6 +18,7 @@ mod new_fields;
 mod phases;
 mod pinned_index;
 mod rebuild;
+mod restore_outcome;
 mod scatter;
 mod schema_versions;
 mod scoring;

@@ -97,6 +97,7 @@ impl Gateway {
                 standbys: Vec::new(),
                 recovering_standbys: Vec::new(),
                 recoveries: Vec::new(),
+                has_failed_owner: false,
                 has_unknown_sizes: true,
                 unassigned_standby_count: 0,
                 read_timestamp: Timestamp::ZERO,

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::service::{Index, IndexId};
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::{Error, ErrorKind, Result, Timestamp};
 use freshdex_runtime::Executor;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Gateway;
 use crate::catalog::retention::Snapshot;
@@ -23,6 +23,7 @@ use crate::replica::storage::restore::ShardImage;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const CONCURRENT_INDEXES: usize = 16;
+const CONCURRENT_SHARDS: usize = 8;
 /// A snapshot fails once its attempts have failed for this long, for example because a shard is red.
 const FAILURE_TIMEOUT: Duration = Duration::from_mins(2);
 
@@ -112,13 +113,42 @@ impl Gateway {
             let timestamp = self.maintain_shards(&index, MaintenanceGoal::Flush).await?;
             Ok((self.find_frozen_index(index).await?, timestamp))
         };
-        let flushes = stream::iter(Vec::from_iter(indexes)).map(flush_index);
+        // A copy into another bucket reads the files, and a clone opens them.
+        let stays_in_store = (snapshot.repository_name.as_ref())
+            .and_then(|name| state.retention.repositories.get(name))
+            .is_some_and(|repository| repository.location.is_none());
+        let prepare_pin = |index: Index| async move {
+            let result: Result<(Index, _)> = flush_index(index).await;
+            let (index, timestamp) = result?;
+            if stays_in_store {
+                self.verify_frozen_files(state, &index, timestamp).await?;
+            }
+            Ok((index, timestamp))
+        };
+        let flushes = stream::iter(Vec::from_iter(indexes)).map(prepare_pin);
         let results: Vec<Result<_>> = flushes.buffer_unordered(CONCURRENT_INDEXES).collect().await;
         let pins = Vec::from_iter(results.iter().flatten().cloned());
         if !pins.is_empty() {
             (self.change_retention(RetentionChange::PinSnapshot(snapshot_id, pins))).await?;
         }
         results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Fails unless the store has the objects that restore `index` to `timestamp`. An owner can flush without them.
+    async fn verify_frozen_files(
+        &self,
+        state: &ClusterState,
+        index: &Index,
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        let (store, index_id) = (&self.replicas.transfer_store.without_tracking(), index.id);
+        let verify_shard = |shard_id| async move {
+            let key = ShardKey { index_id, shard_id };
+            let image = ShardImage::read_image(store, state, key, timestamp).await?;
+            image.verify_files(store).await
+        };
+        let checks = stream::iter(0..index.definition.get_shard_count()).map(verify_shard);
+        checks.buffered(CONCURRENT_SHARDS).try_collect().await
     }
 
     /// Returns `index` with a definition that fits a freeze which was requested for it, and has taken the newest schema.

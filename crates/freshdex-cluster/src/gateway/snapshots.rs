@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::mapping::RebuildAction;
+use freshdex_core::schema::rebuild::RebuildOutcome;
 use freshdex_core::service::{Index, IndexId, Service};
 use freshdex_core::snapshot::{
     HistoryStatus, Repository, RestoreTarget, SnapshotDescription, SnapshotService,
@@ -23,6 +25,7 @@ use crate::coordinator::retention::{RestoredIndex, RetentionChange};
 use crate::replica::storage::dependents::read_retained_manifest;
 use crate::replica::storage::manifest::Manifest;
 use crate::replica::storage::repository::ExternalRepository;
+use crate::replica::storage::repository::layout::are_repositories_nested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The store client repeats every failed request, also one for a bucket that does not exist.
@@ -46,6 +49,7 @@ fn list_pinned_content(state: &ClusterState, snapshot: &Snapshot) -> SnapshotCon
 fn create_restored_definition(
     source: &IndexDefinition,
     target: &RestoreTarget,
+    cluster_version: ClusterVersion,
 ) -> Result<IndexDefinition> {
     let mut definition = IndexDefinition {
         name: target.name.clone(),
@@ -54,6 +58,17 @@ fn create_restored_definition(
         is_closed: false,
         ..source.clone()
     };
+    if let Some((pending, task)) =
+        (source.schema.pending_mapping.as_ref()).zip(source.schema.rebuild_task.as_ref())
+    {
+        // The shards have the pending fields, so only a further schema version can retire them.
+        let action = RebuildAction::Abort(pending.version, RebuildOutcome::Cancelled);
+        definition = definition.apply_rebuild_action(&action, task.start_millis)?;
+    }
+    // Release 0.3.0 chooses the encoding of a rebuilt schema by its task.
+    if cluster_version >= ClusterVersion::V5 {
+        definition.schema.rebuild_task = None;
+    }
     for update in &target.settings {
         definition = update.apply_update(&definition)?;
     }
@@ -202,12 +217,17 @@ impl Gateway {
         targets: &[RestoreTarget],
     ) -> Result<Vec<Index>> {
         let targets = targets.to_vec();
+        let cluster_version = self.endpoint.state.load().get_cluster_version();
         let describe_index = move |target: &RestoreTarget| {
             let (definition, source) = (content.iter())
                 .find(|(definition, _)| definition.name == target.source_name)
                 .ok_or_else(|| Error::index_not_found(&target.source_name))?;
             Ok(RestoredIndex {
-                definition: Arc::new(create_restored_definition(definition, target)?),
+                definition: Arc::new(create_restored_definition(
+                    definition,
+                    target,
+                    cluster_version,
+                )?),
                 source: source.clone(),
                 skips_used_aliases: target.aliases.is_none(),
             })
@@ -256,12 +276,19 @@ impl SnapshotService for Gateway {
     }
 
     async fn set_repository(&self, name: &str, repository: Option<Repository>) -> Result<()> {
-        self.load_retention_state().await?;
+        let state = self.load_retention_state().await?;
         if let Some(location) = repository
             .as_ref()
             .and_then(|other| other.location.as_ref())
         {
             self.replicas.open_repository(location)?;
+            // A node of release 0.3.0 deletes the inner repository with any snapshot of the outer one.
+            let others = (state.retention.repositories.iter()).filter(|(other, _)| *other != name);
+            let mut locations = others.filter_map(|(_, other)| other.location.as_ref());
+            if locations.any(|other| are_repositories_nested(&other.url, &location.url)) {
+                let feature = "a repository below the [snapshots/] of another";
+                (state.get_cluster_version()).check_feature(ClusterVersion::V5, feature)?;
+            }
         }
         let change = RetentionChange::SetRepository(name.to_owned(), repository);
         self.change_retention(change).await.map(drop)
@@ -386,7 +413,7 @@ impl SnapshotService for Gateway {
             source_name: source.definition.name.clone(),
             ..target.clone()
         };
-        create_restored_definition(&source.definition, &target)?;
+        create_restored_definition(&source.definition, &target, state.get_cluster_version())?;
         if state.find_index(&target.name).is_some() {
             let message = format!("index [{}] already exists", target.name);
             return Err(Error::new(ErrorKind::IndexAlreadyExists, message));
@@ -415,23 +442,7 @@ impl SnapshotService for Gateway {
     }
 
     async fn wait_for_restore(&self, index: &Index) -> Result<()> {
-        loop {
-            let state = self.endpoint.state.load_full();
-            let current = (state
-                .indexes
-                .get(&index.id)
-                .filter(|index| !index.is_hidden()))
-            .or_else(|| state.find_descendant(index.id))
-            .ok_or_else(|| Error::index_not_found(&index.definition.name))?;
-            let publication = self.coordinator.publication.read().clone();
-            if (publication.as_ref())
-                .and_then(|publication| publication.indexes.get(&current.index.id))
-                .is_some_and(|index| index.is_writable)
-            {
-                return Ok(());
-            }
-            self.runtime.sleep(POLL_INTERVAL).await;
-        }
+        self.wait_until_served(index).await
     }
 
     async fn list_histories(&self) -> Result<Vec<HistoryStatus>> {

@@ -30,7 +30,13 @@ pub(crate) fn deserialize_added_member<'de, D: Deserializer<'de>, T: Default + D
 impl Schema {
     /// Describes a part of the schema that cluster version 3 cannot represent.
     pub fn find_version_4_feature(&self) -> Option<String> {
-        if self.rebuild_task.is_some() {
+        // A copy of an index has the replacements of its source, but not the task.
+        if self.rebuild_task.is_some()
+            || self
+                .changes
+                .iter()
+                .any(|change| change.replacement.is_some())
+        {
             return Some("[rebuild]".to_owned());
         }
         let key = (self.settings.values.keys().next().map(String::as_str)).or((!self

@@ -1,5 +1,7 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
+mod verification;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;

@@ -41,6 +41,7 @@ pub fn create_repository_opener(
     let store_url = store_url.to_owned();
     let open_store = move |url: &str| {
         check_location(url, &allowed_prefixes, &store_url)?;
+        factory.check_bucket_reachable(url)?;
         let mut stores = stores.lock().expect("a panic aborts the process");
         if !stores.contains_key(url) {
             let store =

@@ -108,6 +108,20 @@ impl ClientFactory {
         })
     }
 
+    /// Fails if the requests of [`Self::with_location`] for `url` would go to the bucket of `--store` instead.
+    pub fn check_bucket_reachable(&self, url: &str) -> anyhow::Result<()> {
+        let bucket = self.with_location(url)?.endpoints.remove(0).location.bucket;
+        let is_reachable = |endpoint: &Endpoint| {
+            endpoint.location.bucket == bucket || !endpoint.builder.has_bucket_in_endpoint()
+        };
+        ensure!(
+            self.endpoints.iter().all(is_reachable),
+            "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the endpoint reaches only the bucket of --store, and not \
+             {bucket:?}; unset that variable, and remove the bucket's name from the endpoint"
+        );
+        Ok(())
+    }
+
     /// Returns a factory for the bucket and prefix of `url`, with the same endpoints, credentials and test results.
     ///
     /// `url` may come from a client. It cannot change the host that is contacted.

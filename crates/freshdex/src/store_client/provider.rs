@@ -100,6 +100,21 @@ impl ClientBuilder {
         }
     }
 
+    /// Returns whether the endpoint's URL selects the bucket, so that the client ignores the bucket's name.
+    pub(super) fn has_bucket_in_endpoint(&self) -> bool {
+        use AmazonS3ConfigKey as Key;
+        let Self::S3(builder) = self else {
+            return false;
+        };
+        // The spellings that `object_store` accepts.
+        let is_true =
+            |text: String| ["1", "true", "on", "yes", "y"].contains(&&*text.to_ascii_lowercase());
+        (builder.get_config_value(&Key::VirtualHostedStyleRequest)).is_some_and(is_true)
+            && [Key::S3Endpoint, Key::Endpoint]
+                .iter()
+                .any(|key| builder.get_config_value(key).is_some())
+    }
+
     pub(super) fn build_client(
         self,
         bucket: &str,

@@ -6,6 +6,8 @@
 //! Invariant: an object is live while the index has an unfinished snapshot with its prefix, or a complete one that names
 //! it. A snapshot is completed only in an index that still names the files it reuses, so garbage is never named again.
 
+pub(crate) mod layout;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,13 +25,16 @@ use object_store::UpdateVersion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::layout::{
+    get_file_directory, get_file_key, get_snapshot_directory, list_owned_paths,
+    list_snapshot_objects,
+};
 use super::files::{CHUNK_BYTES, create_missing_error};
 use super::restore::ShardImage;
 use crate::catalog::ShardKey;
 use crate::replica::ReplicaHost;
 
 const INDEX_PATH: &str = "index";
-const SNAPSHOTS_DIRECTORY: &str = "snapshots";
 const CONCURRENT_FILES: usize = 4;
 const CONCURRENT_CHUNKS_PER_FILE: usize = 2;
 
@@ -73,23 +78,10 @@ impl Record for Descriptor {
     };
 }
 
-fn get_snapshot_directory(snapshot_id: u64) -> String {
-    format!("{SNAPSHOTS_DIRECTORY}/{snapshot_id}")
-}
-
-/// Has the checksum, because clusters that continue from copies of one store use the same names.
-fn get_file_key(image: &ShardImage, file: &FileReference) -> String {
-    let writer = image.base.locate_files(image.key).find_writer(&file.name);
-    format!(
-        "{}/{}-{:08x}",
-        writer.to_files_directory(),
-        file.name,
-        file.checksum
-    )
-}
-
-fn get_file_directory(file_key: &str, writer_id: u64) -> String {
-    format!("{}/{file_key}", get_snapshot_directory(writer_id))
+/// Returns the number and the size of each chunk of `file`.
+fn list_chunks(file: &FileReference) -> impl Iterator<Item = (usize, u64)> {
+    let offsets = (0..file.size_bytes).step_by(CHUNK_BYTES);
+    (offsets.map(|offset| (file.size_bytes - offset).min(CHUNK_BYTES as u64))).enumerate()
 }
 
 /// Copies objects between two stores at a bounded rate.
@@ -117,17 +109,18 @@ impl Copier<'_> {
         Ok(object.ok_or_else(|| create_missing_error(path))?.value)
     }
 
+    fn has_copy(&self, file: &FileReference, directory: &str) -> bool {
+        list_chunks(file).all(|(number, size_bytes)| {
+            self.existing_sizes.get(&format!("{directory}/{number}")) == Some(&size_bytes)
+        })
+    }
+
     /// Writes the last chunk only after it has verified the file, so a complete copy is intact.
     async fn copy_file(&self, file: FileReference, from: String, to: String) -> Result<()> {
-        let offsets = (0..file.size_bytes).step_by(CHUNK_BYTES);
-        let sizes = offsets.map(|offset| (file.size_bytes - offset).min(CHUNK_BYTES as u64));
-        let chunks = Vec::from_iter(sizes.enumerate());
-        let is_copied = |(number, size_bytes): &(usize, u64)| {
-            self.existing_sizes.get(&format!("{to}/{number}")) == Some(size_bytes)
-        };
-        if chunks.iter().all(is_copied) {
+        if self.has_copy(&file, &to) {
             return Ok(());
         }
+        let chunks = Vec::from_iter(list_chunks(&file));
         let (from, last_number) = (&from, chunks.len() - 1);
         let read_chunk = |(number, size_bytes)| async move {
             let content = (self.read_object(&format!("{from}/{number}"), size_bytes)).await?;
@@ -194,7 +187,7 @@ impl ExternalRepository {
     async fn read_index(&self) -> Result<(RepositoryIndex, Option<UpdateVersion>)> {
         let stored = self.store.get_record(INDEX_PATH).await?;
         let (index, version) = stored.map(|stored| (stored.value, stored.version)).unzip();
-        if index.is_none() && !(self.store.list_directories(SNAPSHOTS_DIRECTORY).await).is_empty() {
+        if index.is_none() && !list_owned_paths(&self.store).await.is_empty() {
             // The first snapshot may have started since the first request.
             let stored = self.store.get_record(INDEX_PATH).await?;
             let path = format!("{}/{INDEX_PATH}", self.location.url);
@@ -269,15 +262,15 @@ impl ExternalRepository {
         self.read_descriptor_at(&path).await
     }
 
-    /// Passes the path and the content of each complete snapshot's descriptor to `visit`.
+    /// Passes the path and the content of each complete snapshot's descriptor to `visit`, until that fails.
     async fn visit_descriptors(
         &self,
         index: &RepositoryIndex,
-        mut visit: impl FnMut(&str, Descriptor),
+        mut visit: impl FnMut(&str, Result<Descriptor>) -> Result<()>,
     ) -> Result<()> {
         for entry in index.snapshots.values() {
             if let Some(path) = &entry.descriptor_path {
-                visit(path, self.read_descriptor_at(path).await?);
+                visit(path, self.read_descriptor_at(path).await)?;
             }
         }
         Ok(())
@@ -305,8 +298,15 @@ impl ExternalRepository {
         self.update_index(add_entry).await?;
         loop {
             let (mut index, version) = self.read_index().await?;
-            let mut known_ids = BTreeMap::new();
-            (self.visit_descriptors(&index, |_, other| known_ids.extend(other.writer_ids))).await?;
+            let mut known_ids = BTreeMap::<_, BTreeSet<_>>::new();
+            // The files of an unreadable descriptor are copied again.
+            let add_writers = |_: &str, other: Result<Descriptor>| {
+                for (file_key, writer_id) in other.unwrap_or_default().writer_ids {
+                    known_ids.entry(file_key).or_default().insert(writer_id);
+                }
+                Ok(())
+            };
+            self.visit_descriptors(&index, add_writers).await?;
             let entry = (index.snapshots.get_mut(&snapshot_id))
                 .ok_or_else(|| Error::invalid_request("the snapshot was deleted"))?;
             if entry.descriptor_path.is_some() {
@@ -326,20 +326,21 @@ impl ExternalRepository {
         }
     }
 
-    /// Returns `descriptor` with the places of its objects in the repository. The files of `known_ids` are reused.
+    /// Returns `descriptor` with the places of its objects in the repository. A file is reused if one of its `known_ids`
+    /// still has every chunk.
     async fn copy_objects(
         &self,
         source: &Store,
         snapshot_id: u64,
         mut descriptor: Descriptor,
-        known_ids: BTreeMap<String, u64>,
+        known_ids: BTreeMap<String, BTreeSet<u64>>,
     ) -> Result<Descriptor> {
         let directory = get_snapshot_directory(snapshot_id);
         let copier = Copier {
             runtime: &self.runtime,
             source,
             target: &self.store,
-            existing_sizes: BTreeMap::from_iter(self.store.list_objects(&directory).await),
+            existing_sizes: list_snapshot_objects(&self.store).await,
             bytes_per_second: self.location.snapshot_bytes_per_second,
             next_read_time: Mutex::default(),
         };
@@ -352,7 +353,9 @@ impl ExternalRepository {
             let locations = image.base.locate_files(image.key);
             for file in image.base.table.list_files() {
                 let file_key = get_file_key(image, file);
-                let writer_id = known_ids.get(&file_key).copied().unwrap_or(snapshot_id);
+                let writer_id = (known_ids.get(&file_key).into_iter().flatten().copied())
+                    .find(|id| copier.has_copy(file, &get_file_directory(&file_key, *id)))
+                    .unwrap_or(snapshot_id);
                 let to = get_file_directory(&file_key, writer_id);
                 if descriptor.writer_ids.insert(file_key, writer_id).is_none()
                     && writer_id == snapshot_id
@@ -383,11 +386,12 @@ impl ExternalRepository {
 
     /// Deletes the objects that no snapshot needs.
     pub(crate) async fn collect_garbage(&self) -> Result<()> {
-        let objects = self.store.list_objects(SNAPSHOTS_DIRECTORY).await;
+        let mut paths = list_owned_paths(&self.store).await;
         let (index, _) = self.read_index().await?;
         // Objects, and directories whose objects are all live.
         let mut live_paths = BTreeSet::new();
-        let mark_objects = |path: &str, descriptor: Descriptor| {
+        let mark_objects = |path: &str, descriptor: Result<Descriptor>| {
+            let descriptor = descriptor?;
             let images = descriptor
                 .indexes
                 .into_values()
@@ -400,6 +404,7 @@ impl ExternalRepository {
             let files = descriptor.writer_ids.iter();
             live_paths.extend(files.map(|(file_key, id)| get_file_directory(file_key, *id)));
             live_paths.insert(path.to_owned());
+            Ok(())
         };
         self.visit_descriptors(&index, mark_objects).await?;
         let unfinished =
@@ -410,11 +415,8 @@ impl ExternalRepository {
             let mut prefixes = path.match_indices('/').map(|(length, _)| &path[..length]);
             live_paths.contains(path) || prefixes.any(|prefix| live_paths.contains(prefix))
         };
-        let paths = objects.into_iter().map(|(path, _)| path);
-        (self
-            .store
-            .delete_objects(&Vec::from_iter(paths.filter(|path| !is_live(path)))))
-        .await;
+        paths.retain(|path| !is_live(path));
+        self.store.delete_objects(&paths).await;
         Ok(())
     }
 

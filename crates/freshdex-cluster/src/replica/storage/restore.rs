@@ -3,6 +3,7 @@
 //! The first manifest names the files of a restore point. If history follows that point, or the files are in a
 //! repository, the manifest `is_restoring`: each owner continues from it, and the one that finishes clears the flag.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshdex_core::{Error, Result, Timestamp};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::ReplicaStorage;
 use super::collection::FIRST_RESTORE_JOB_NUMBER;
 use super::dependents::read_retained_manifest;
-use super::files::create_missing_error;
+use super::files::{create_missing_error, verify_stored_file};
 use super::history::{HistoryObject, find_history};
 use super::manifest::{Manifest, ManifestObject};
 use super::opening::LoadPurpose;
@@ -59,6 +60,22 @@ impl ShardImage {
             history: find_history(store, key, point).await?,
             timestamp,
         })
+    }
+
+    /// Fails unless `store` lists every table file with its size.
+    pub(crate) async fn verify_files(&self, store: &Store) -> Result<()> {
+        let locations = self.base.locate_files(self.key);
+        let files = Vec::from_iter(self.base.table.list_files());
+        let writers =
+            BTreeSet::from_iter(files.iter().map(|file| locations.find_writer(&file.name)));
+        let mut sizes = BTreeMap::new();
+        for writer in writers {
+            sizes.extend(store.list_objects(&writer.to_files_directory()).await);
+        }
+        for file in files {
+            verify_stored_file(store, &locations, file, &sizes, false).await?;
+        }
+        Ok(())
     }
 }
 

@@ -260,3 +260,19 @@ async fn other_location_keeps_the_provider_and_the_endpoint() {
         "/other/prefix/key"
     );
 }
+
+#[tokio::test]
+async fn virtual_hosted_endpoint_reaches_no_other_bucket() {
+    for (value, is_reachable) in [("true", false), ("1", false), ("false", true)] {
+        let variables = [("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", value)];
+        let (factory, requests) = start_server(&variables, |_, _| FORWARD).await;
+        factory
+            .check_bucket_reachable("s3://bucket/backups")
+            .unwrap();
+        let result = factory.check_bucket_reachable("s3://other/backups");
+        assert_eq!(result.is_ok(), is_reachable, "{value}: {result:?}");
+        let other = factory.with_location("s3://other/backups").unwrap();
+        let upload = record_upload(other, requests).await;
+        assert_eq!(upload.uri.path().starts_with("/other/"), is_reachable);
+    }
+}
