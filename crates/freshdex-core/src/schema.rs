@@ -1,8 +1,9 @@
 //! Index definitions and their fields. A change replaces the whole definition, under a higher version.
 
+pub mod delta;
 mod dotted_keys;
 pub(crate) mod dynamic_rules;
-mod encoding;
+pub mod encoding;
 pub mod history;
 mod name_index;
 pub mod nested;

@@ -2,6 +2,7 @@
 
 mod format;
 mod identity;
+pub(crate) mod measured_time;
 mod offline_upgrade;
 mod pages;
 mod persistence;

@@ -8,16 +8,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::schema::delta::DefinitionDelta;
+use freshdex_core::schema::encoding::{deserialize_added_member, is_default};
 use freshdex_core::service::IndexId;
 use freshdex_core::snapshot::{Repository, RepositoryLocation, SnapshotDescription};
 use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::measured_time::MeasuredTime;
 use super::wall_clock::WallClock;
 use super::{ClusterState, ShardKey};
 
 /// A window has about this many restore points per shard, unless that would put them less than a minute apart.
 const POINTS_PER_WINDOW: u32 = 64;
+/// A window advances by this fraction of its duration at a time, within the range below. Each step writes the catalog.
+const STEPS_PER_WINDOW: u32 = 8;
+const MIN_STEP: Duration = Duration::from_secs(2);
+const MAX_STEP: Duration = Duration::from_mins(1);
 
 /// Empty below cluster version 4.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +36,13 @@ pub(crate) struct Retention {
     pub snapshots: BTreeMap<u64, Snapshot>,
     /// Kept while there is a window.
     pub wall_clock: WallClock,
+    /// Kept while there is a window. From cluster version 5.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        deserialize_with = "deserialize_added_member"
+    )]
+    pub measured_time: MeasuredTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +51,7 @@ pub(crate) struct RetainedIndex {
     pub shard_count: u32,
     /// The other indexes whose directories can have files of this one: its ancestors, its source and their origins.
     pub origin_ids: BTreeSet<IndexId>,
-    /// By version, those that a snapshot or the window refers to.
+    /// By version, those that a snapshot refers to, and those of the window that have no delta.
     pub definitions: BTreeMap<u64, Arc<IndexDefinition>>,
     pub window: Option<Window>,
     /// Set until every shard has its own complete manifest.
@@ -57,6 +71,20 @@ pub(crate) struct Window {
     pub end: Option<Timestamp>,
     /// The versions of earlier definitions, each with the time at which it was replaced. Oldest first.
     pub replaced_versions: Vec<(Timestamp, u64)>,
+    /// By version, those of `replaced_versions` that are stored as their difference from the next one. From cluster version 5.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        deserialize_with = "deserialize_added_member"
+    )]
+    pub definition_deltas: BTreeMap<u64, Arc<DefinitionDelta>>,
+    /// When another index got the name, after `end`. From cluster version 5.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        deserialize_with = "deserialize_added_member"
+    )]
+    pub name_reuse_timestamp: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,11 +141,36 @@ impl Snapshot {
 }
 
 impl Window {
-    /// Returns the version of the definition at `timestamp`, or `None` if that is the current one.
-    pub(crate) fn find_version(&self, timestamp: Timestamp) -> Option<u64> {
-        let timestamp = timestamp.min(self.end.unwrap_or(Timestamp::MAX));
-        let mut versions = self.replaced_versions.iter();
-        Some(versions.find(|(end, _)| timestamp <= *end)?.1)
+    pub(crate) fn get_step(&self) -> Duration {
+        (self.duration / STEPS_PER_WINDOW).clamp(MIN_STEP, MAX_STEP)
+    }
+}
+
+impl RetainedIndex {
+    /// Returns the definition at `timestamp` of the window, or `None` if that is the current one.
+    pub(crate) fn find_definition(
+        &self,
+        timestamp: Timestamp,
+    ) -> Result<Option<Arc<IndexDefinition>>> {
+        let Some(window) = &self.window else {
+            return Ok(None);
+        };
+        let timestamp = timestamp.min(window.end.unwrap_or(Timestamp::MAX));
+        let mut deltas = Vec::new();
+        for (_, version) in
+            (window.replaced_versions.iter()).skip_while(|(end, _)| *end < timestamp)
+        {
+            if let Some(delta) = window.definition_deltas.get(version) {
+                deltas.push(delta);
+                continue;
+            }
+            let mut definition = self.definitions[version].clone();
+            for delta in deltas.into_iter().rev() {
+                Arc::make_mut(&mut definition).apply_delta(delta)?;
+            }
+            return Ok(Some(definition));
+        }
+        Ok(None)
     }
 }
 

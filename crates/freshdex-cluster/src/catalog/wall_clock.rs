@@ -3,10 +3,14 @@
 use freshdex_core::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::measured_time::{Coverage, MeasuredTime};
+
 /// A change of the difference between the two clocks by this much needs a new sample.
 const MAX_DRIFT_MICROS: u64 = 100_000;
 /// A write becomes visible only while the stored readings convert its timestamp to at most this far in the future.
 const MAX_UNRECORDED_LEAD_MICROS: u64 = 400_000;
+/// Exceeds the clock leads of several consecutive terms.
+const MAX_ELECTION_JUMP_MICROS: u64 = 30_000_000;
 
 /// Simultaneous readings of the coordinator's clocks, in microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +26,10 @@ pub(crate) struct WallClock(Vec<ClockReading>);
 impl WallClock {
     pub(crate) fn has_readings(&self) -> bool {
         !self.0.is_empty()
+    }
+
+    pub(super) fn list_readings(&self) -> &[ClockReading] {
+        &self.0
     }
 
     pub(crate) fn needs_reading(&self, reading: ClockReading) -> bool {
@@ -51,10 +59,40 @@ impl WallClock {
         self.0.drain(..count.saturating_sub(1));
     }
 
-    pub(crate) fn convert_to_timestamp(&self, wall_micros: u64) -> Timestamp {
+    /// Returns the last timestamp at which the wall clock showed `wall_micros`, or else the one at which it passed that.
+    pub(crate) fn convert_to_timestamp(
+        &self,
+        wall_micros: u64,
+        measured: &MeasuredTime,
+    ) -> Timestamp {
         let readings = self.0.iter();
         let pairs = readings.map(|reading| (reading.wall_micros, reading.cluster_micros));
-        Timestamp::end_of_micros(convert_micros(&Vec::from_iter(pairs), wall_micros))
+        let passing_micros = convert_micros(&Vec::from_iter(pairs), wall_micros);
+        let find_showing_micros = |(index, reading): (usize, &ClockReading)| {
+            let micros = reading.cluster_micros + wall_micros.checked_sub(reading.wall_micros)?;
+            let next = self.0.get(index + 1);
+            let is_shown = match (measured.get_coverage(micros), next) {
+                (Coverage::Skipped, _) => false,
+                (_, None) => true,
+                (_, Some(next)) if micros > next.cluster_micros => false,
+                (Coverage::Measured, _) => true,
+                // An election has skipped an unknown part of the unmeasured range. More than that is a wrong wall clock.
+                (Coverage::Unmeasured, Some(next)) => {
+                    let lag_micros = (next.cluster_micros + reading.wall_micros)
+                        .saturating_sub(next.wall_micros + reading.cluster_micros);
+                    micros == passing_micros
+                        || (lag_micros > MAX_ELECTION_JUMP_MICROS && !measured.is_empty())
+                }
+            };
+            is_shown.then_some(micros)
+        };
+        let showing_micros = self
+            .0
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(find_showing_micros);
+        Timestamp::end_of_micros(showing_micros.unwrap_or(passing_micros))
     }
 
     pub(crate) fn convert_to_wall_micros(&self, timestamp: Timestamp) -> u64 {
@@ -88,8 +126,12 @@ mod tests {
         assert!(clock.needs_reading(create_reading(110, 130)));
         clock.add_reading(create_reading(110, 130));
 
-        let convert_seconds =
-            |seconds: u64| clock.convert_to_timestamp(seconds * 1_000_000).to_micros() / 1_000_000;
+        let convert_seconds = |seconds: u64| {
+            clock
+                .convert_to_timestamp(seconds * 1_000_000, &MeasuredTime::default())
+                .to_micros()
+                / 1_000_000
+        };
         assert_eq!([95, 105, 111].map(convert_seconds), [95, 105, 131]);
         let skipped_timestamp = Timestamp::end_of_micros(120_000_000);
         assert_eq!(clock.convert_to_wall_micros(skipped_timestamp), 110_000_000);

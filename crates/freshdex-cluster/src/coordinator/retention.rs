@@ -375,7 +375,10 @@ impl Coordinator {
         }
         for (index_id, window) in retention.list_windows() {
             pinned_ids.insert(index_id);
-            used_versions.extend((window.replaced_versions.iter()).map(|(_, id)| (index_id, *id)));
+            let versions = window.replaced_versions.iter().map(|(_, version)| *version);
+            let full_versions =
+                versions.filter(|version| !window.definition_deltas.contains_key(version));
+            used_versions.extend(full_versions.map(|version| (index_id, version)));
         }
         // Removing an unfinished restore can release its source.
         loop {
@@ -395,7 +398,7 @@ impl Coordinator {
         }
         match retention.list_windows().map(|(_, other)| other.start).min() {
             Some(start) => retention.wall_clock.remove_readings_before(start),
-            None => retention.wall_clock = Default::default(),
+            None => (retention.wall_clock, retention.measured_time) = Default::default(),
         }
         if retention != *self.state.retention {
             *self.edit_retention() = retention;

@@ -14,7 +14,8 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::{Executor, Time};
 use futures::FutureExt;
 use futures::future::Either;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::administration::{Administration, AdministrationReply};
 use super::store_task::StoreTask;
@@ -40,12 +41,37 @@ pub(crate) struct StateUpdate {
     has_templates: bool,
     /// Every catalog from this version up to that of `state` has the omitted parts.
     min_catalog_version: u64,
-    /// Absent from the message below cluster version 4, and `Some(None)` if it is omitted.
+    /// Absent from the message below cluster version 4.
     #[serde(
         skip_serializing_if = "Option::is_none",
         deserialize_with = "deserialize_last_member"
     )]
-    retention: Option<Option<Arc<Retention>>>,
+    retention: Option<RetentionUpdate>,
+}
+
+/// The first two variants have the encoding of an `Option`.
+#[derive(Debug, Serialize, Deserialize)]
+enum RetentionUpdate {
+    Omitted,
+    Version4(Arc<Retention>),
+    /// From cluster version 5, whose members a message has only within JSON text.
+    Json(
+        #[serde(
+            serialize_with = "serialize_json",
+            deserialize_with = "deserialize_json"
+        )]
+        Arc<Retention>,
+    ),
+}
+
+fn serialize_json<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&serde_json::to_string(value).map_err(serde::ser::Error::custom)?)
+}
+
+fn deserialize_json<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 /// Reads a member that a message may end without.
@@ -71,7 +97,12 @@ impl StateUpdate {
             state.templates = known.templates.clone();
         }
         if state.get_cluster_version() >= ClusterVersion::V4 {
-            state.retention = (self.retention.clone()?).unwrap_or_else(|| known.retention.clone());
+            state.retention = match self.retention.as_ref()? {
+                RetentionUpdate::Omitted => known.retention.clone(),
+                RetentionUpdate::Version4(retention) | RetentionUpdate::Json(retention) => {
+                    retention.clone()
+                }
+            };
         }
         for (index_id, (shards, split)) in &self.unchanged {
             let index = IndexState {
@@ -347,8 +378,12 @@ impl StateSender {
         let known_retention =
             Some(&self.retention_change).filter(|change| change.revision <= known_revision);
         StateUpdate {
-            retention: (state.get_cluster_version() >= ClusterVersion::V4)
-                .then(|| known_retention.is_none().then(|| state.retention.clone())),
+            retention: match state.get_cluster_version() {
+                version if version < ClusterVersion::V4 => None,
+                _ if known_retention.is_some() => Some(RetentionUpdate::Omitted),
+                ClusterVersion::V4 => Some(RetentionUpdate::Version4(state.retention.clone())),
+                _ => Some(RetentionUpdate::Json(state.retention.clone())),
+            },
             state,
             unchanged,
             has_templates: !is_known(None),

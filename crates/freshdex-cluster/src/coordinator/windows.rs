@@ -2,22 +2,20 @@
 //!
 //! A deleted index with a window keeps its owners, without a name, until they have flushed their last batches.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
-use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Timestamp};
 
 use super::Coordinator;
 use crate::catalog::Split;
+use crate::catalog::measured_time::{MeasuredTime, TimeMeter};
 use crate::catalog::retention::Window;
 use crate::catalog::wall_clock::ClockReading;
 
-/// A window advances by this fraction of its duration at a time, within the range below. Each step writes the catalog.
-const STEPS_PER_WINDOW: u32 = 8;
-const MIN_STEP: Duration = Duration::from_secs(2);
-const MAX_STEP: Duration = Duration::from_mins(1);
-/// Beyond this count, a window forgets a definition whose fields the next one has too.
+/// Beyond this count, a window without deltas forgets a definition to which the next one has only added fields.
 const MAX_REPLACED_VERSION_COUNT: usize = 16;
 /// The snapshot of a clone is removed after this time, in case its gateway has failed.
 const TEMPORARY_SNAPSHOT_MILLIS: u64 = 120_000;
@@ -34,6 +32,11 @@ impl Coordinator {
         let is_successor = parent_id.is_some();
         if parent_id.is_some_and(|id| self.state.retention.indexes.contains_key(id)) {
             self.retain_index(index_id);
+        }
+        if !is_successor {
+            let definition = self.state.indexes[&index_id].index.definition.clone();
+            let now = self.clock_timestamp;
+            self.record_name_reuse(&definition.name, |_| now);
         }
         self.apply_history_retention(index_id);
         if !is_successor && self.state.retention.find_window(index_id).is_some() {
@@ -74,6 +77,8 @@ impl Coordinator {
                         pending_revision: Some(self.state.revision + 1),
                         end: None,
                         replaced_versions: Vec::new(),
+                        definition_deltas: BTreeMap::new(),
+                        name_reuse_timestamp: None,
                     });
                     self.record_clock_reading();
                 }
@@ -91,23 +96,54 @@ impl Coordinator {
         if window.is_none_or(|window| window.pending_revision.is_some() || window.end.is_some()) {
             return;
         }
-        let now = self.clock_timestamp;
+        let (now, has_version_5) = (self.clock_timestamp, self.has_version_5());
         let index = self.retain_index(index_id);
         let (Some(window), definitions) = (&mut index.window, &mut index.definitions) else {
             return;
         };
         let versions = &mut window.replaced_versions;
+        // The last definition is stored in full, so that no delta depends on the current one.
+        let earlier = versions
+            .last()
+            .map(|(_, version)| definitions[version].clone());
+        if let Some(earlier) = earlier
+            && (has_version_5 || versions.len() >= MAX_REPLACED_VERSION_COUNT)
+            && let Some(delta) = earlier.create_delta(&definition)
+        {
+            let changes = &definition.schema.changes[earlier.schema.changes.len()..];
+            if has_version_5 {
+                (window.definition_deltas).insert(earlier.version, Arc::new(delta));
+            } else if delta.has_only_mapping_changes()
+                && changes.iter().all(|change| change.replacement.is_none())
+            {
+                versions.pop();
+            }
+        }
         versions.push((now, definition.version));
         definitions.insert(definition.version, definition);
-        if versions.len() > MAX_REPLACED_VERSION_COUNT {
-            let is_extended = |pair: &[(_, u64)]| {
-                let [earlier, later] = [0, 1].map(|index| &definitions[&pair[index].1].schema);
-                later.fields.starts_with(&earlier.fields)
-                    && !later.has_replacement_after(earlier.get_version())
-            };
-            if let Some(position) = versions.windows(2).position(is_extended) {
-                versions.remove(position);
-                self.prune_retention();
+        self.prune_retention();
+    }
+
+    fn has_version_5(&self) -> bool {
+        self.state.get_cluster_version() >= ClusterVersion::V5
+    }
+
+    /// Records in each ended window of `index_name` without such a record when another index got that name.
+    fn record_name_reuse(
+        &mut self,
+        index_name: &str,
+        find_timestamp: impl Fn(Timestamp) -> Timestamp,
+    ) {
+        let retention = self.state.retention.clone();
+        for (index_id, window) in retention.list_windows() {
+            if let Some(end) = window.end
+                && window.name_reuse_timestamp.is_none()
+                && window.index_name == index_name
+                && self.has_version_5()
+            {
+                self.edit_window(index_id, |window| {
+                    window.name_reuse_timestamp = Some(find_timestamp(end))
+                });
             }
         }
     }
@@ -150,6 +186,8 @@ impl Coordinator {
             IndexDefinition::clone(&index.index.definition),
         );
         self.record_deleted_token(creation_token);
+        // The creation of an index below cluster version 5 has left no record.
+        self.record_name_reuse(&definition.name, |end| end);
         self.fail_snapshots_of_index(index_id, &definition.name);
         let needs_flush = (self.state.retention.find_window(index_id))
             .is_some_and(|window| window.pending_revision.is_none() && window.end.is_none());
@@ -184,14 +222,18 @@ impl Coordinator {
         Ok(())
     }
 
+    fn read_clocks(&self) -> ClockReading {
+        ClockReading {
+            wall_micros: self.host.runtime.get_wall_clock_micros(),
+            cluster_micros: self.clock_timestamp.to_micros(),
+        }
+    }
+
     pub(super) fn record_clock_reading(&mut self) {
         if self.state.retention.list_windows().next().is_none() {
             return;
         }
-        let reading = ClockReading {
-            wall_micros: self.host.runtime.get_wall_clock_micros(),
-            cluster_micros: self.clock_timestamp.to_micros(),
-        };
+        let reading = self.read_clocks();
         if self.state.retention.wall_clock.needs_reading(reading) {
             self.edit_retention().wall_clock.add_reading(reading);
         }
@@ -251,29 +293,53 @@ impl Coordinator {
         }
     }
 
-    /// Advances all windows together, once one of them is a step behind.
+    /// Advances all windows together and stores the measured time, once one of them is a step behind.
     fn advance_windows(&mut self) {
-        let wall_micros = self.host.runtime.get_wall_clock_micros();
-        let (retention, now) = (self.state.retention.clone(), self.clock_timestamp);
-        let get_start = |window: &Window| {
-            let start_micros = wall_micros.saturating_sub(window.duration.as_micros() as u64);
-            (retention.wall_clock.convert_to_timestamp(start_micros))
-                .clamp(window.start, now.max(window.start))
+        let retention = self.state.retention.clone();
+        let Some(oldest_start) = retention.list_windows().map(|(_, other)| other.start).min()
+        else {
+            return self.collector.time_meter = None;
+        };
+        let (reading, now) = (self.read_clocks(), self.host.runtime.get_time());
+        let has_version_5 = self.has_version_5();
+        let meter = self.collector.time_meter.get_or_insert_with(|| {
+            TimeMeter::new(
+                &retention.measured_time,
+                &retention.wall_clock,
+                reading,
+                now,
+            )
+        });
+        meter.add_reading(reading, now);
+        let get_start = |measured: &MeasuredTime, window: &Window| {
+            (measured.find_timestamp(window.duration))
+                .map_or(window.start, |start| start.max(window.start))
         };
         let is_behind = |(_, window): (_, &Window)| {
-            let step = (window.duration / STEPS_PER_WINDOW).clamp(MIN_STEP, MAX_STEP);
-            get_start(window).duration_since(window.start) >= step
+            let step = window.get_step();
+            get_start(meter.get_measured_time(), window).duration_since(window.start) >= step
+                || (has_version_5
+                    && (retention.measured_time.is_empty() || meter.is_export_due(now, step)))
         };
         if !retention.list_windows().any(is_behind) {
             return;
         }
-        for index in self.edit_retention().indexes.values_mut() {
+        let measured = meter.export_intervals(now, oldest_start);
+        let retention = self.edit_retention();
+        for index in retention.indexes.values_mut() {
             if let Some(window) = &mut index.window {
-                let start = get_start(window);
+                let start = get_start(&measured, window);
                 window.start = start;
-                window.replaced_versions.retain(|(end, _)| *end >= start);
+                for (_, version) in
+                    (window.replaced_versions).extract_if(.., |(end, _)| *end < start)
+                {
+                    window.definition_deltas.remove(&version);
+                }
             }
             (index.window).take_if(|window| window.end.is_some_and(|end| end < window.start));
+        }
+        if has_version_5 {
+            retention.measured_time = measured;
         }
     }
 }

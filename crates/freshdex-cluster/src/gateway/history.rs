@@ -8,7 +8,7 @@ use freshdex_core::date::format_date;
 use freshdex_core::service::IndexId;
 use freshdex_core::snapshot::HistoryStatus;
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Timestamp};
-use freshdex_runtime::Time;
+use freshdex_runtime::{Pool, Time};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -33,22 +33,36 @@ fn list_started_windows(state: &ClusterState) -> impl Iterator<Item = (IndexId, 
     (state.retention.list_windows()).filter(|(_, window)| window.pending_revision.is_none())
 }
 
+fn convert_to_wall_millis(state: &ClusterState, timestamp: Timestamp) -> i64 {
+    let micros = state.retention.wall_clock.convert_to_wall_micros(timestamp);
+    micros.div_ceil(1000) as i64
+}
+
 /// Returns the first and the last millisecond of `window`.
 fn get_wall_range(state: &ClusterState, window: &Window) -> (i64, Option<i64>) {
-    let convert_timestamp = |timestamp| {
-        let micros = state.retention.wall_clock.convert_to_wall_micros(timestamp);
-        micros.div_ceil(1000) as i64
-    };
+    let convert_timestamp = |timestamp| convert_to_wall_millis(state, timestamp);
     (
         convert_timestamp(window.start),
         window.end.map(convert_timestamp),
     )
 }
 
+/// Returns the time that `window` retains for at least one more step, unless that precedes the measured time.
+fn find_stable_millis(state: &ClusterState, window: &Window) -> Option<i64> {
+    // The stored measurement can be a step old.
+    let age = window.duration - (2 * window.get_step()).min(window.duration / 4);
+    let timestamp = state.retention.measured_time.find_timestamp(age)?;
+    Some(convert_to_wall_millis(
+        state,
+        timestamp.min(window.end.unwrap_or(Timestamp::MAX)),
+    ))
+}
+
 /// Returns the index that had the name at `time_millis`, and the timestamp. After its deletion, that is the highest one.
 fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(IndexId, Timestamp)> {
-    let wall_clock = &state.retention.wall_clock;
-    let timestamp = wall_clock.convert_to_timestamp(time_millis.max(0) as u64 * 1000);
+    let (retention, time_micros) = (&state.retention, time_millis.max(0) as u64 * 1000);
+    let timestamp =
+        (retention.wall_clock).convert_to_timestamp(time_micros, &retention.measured_time);
     let windows = list_started_windows(state).filter(|(_, window)| window.index_name == name);
     let windows = Vec::from_iter(windows);
     if let Some((index_id, window)) = windows.iter().rfind(|(_, other)| other.start <= timestamp) {
@@ -57,7 +71,8 @@ fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(In
             // A later index of that name may have existed without a history.
             Some(end)
                 if timestamp.duration_since(end) > CLOCK_TOLERANCE
-                    && state.find_index(name).is_some() => {}
+                    && (window.name_reuse_timestamp)
+                        .map_or(state.find_index(name).is_some(), |reuse| reuse <= timestamp) => {}
             Some(_) => return Ok((*index_id, Timestamp::MAX)),
         }
     }
@@ -98,7 +113,6 @@ impl Gateway {
         loop {
             let state = self.load_retention_state().await?;
             let (index_id, timestamp) = find_source(&state, index_name, time_millis)?;
-            let entry = &state.retention.indexes[&index_id];
             let index = state.indexes.get(&index_id).map(|index| &index.index);
             let manifests = self
                 .read_manifests(&state, index_id)
@@ -108,18 +122,17 @@ impl Gateway {
                 .iter()
                 .map(|other| other.table.get_flushed_timestamp());
             if index.is_none() || flushed_timestamps.min() >= Some(timestamp) {
-                let version = entry
-                    .window
-                    .as_ref()
-                    .and_then(|other| other.find_version(timestamp));
-                let definition = (version.map(|version| &entry.definitions[&version]))
-                    .or(index.map(|index| &index.definition))
+                let retention = state.retention.clone();
+                let find_definition =
+                    move || retention.indexes[&index_id].find_definition(timestamp);
+                let definition = (self.runtime.run_job(Pool::Catalog, find_definition).await?)
+                    .or(index.map(|index| index.definition.clone()))
                     .expect("a window that has ended has the last definition");
                 let source = RestoreSource::Index {
                     index_id,
                     timestamp,
                 };
-                return Ok((definition.clone(), source));
+                return Ok((definition, source));
             }
             if self.runtime.get_elapsed(start_time) >= FLUSH_TIMEOUT {
                 return Err(Error::unavailable(format!(
@@ -151,6 +164,7 @@ impl Gateway {
         let mut statuses = Vec::<HistoryStatus>::new();
         for ((_, window), retained_bytes) in list_started_windows(state).zip(sizes) {
             let (earliest_millis, latest_millis) = get_wall_range(state, window);
+            let stable_millis = find_stable_millis(state, window).unwrap_or(i64::MIN);
             let is_ancestor = |other: &&mut HistoryStatus| {
                 other.index_name == window.index_name
                     && other.latest_millis == Some(earliest_millis)
@@ -158,12 +172,13 @@ impl Gateway {
             match statuses.iter_mut().rfind(is_ancestor) {
                 Some(status) => {
                     status.latest_millis = latest_millis;
+                    status.earliest_millis = status.earliest_millis.max(stable_millis);
                     status.retained_bytes += retained_bytes;
                 }
                 None => statuses.push(HistoryStatus {
                     index_name: window.index_name.clone(),
                     retention: window.duration,
-                    earliest_millis,
+                    earliest_millis: earliest_millis.max(stable_millis),
                     latest_millis,
                     retained_bytes,
                 }),

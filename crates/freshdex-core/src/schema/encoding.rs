@@ -13,12 +13,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{FieldKind, IndexDefinition, Schema};
 use crate::date::DateFormat;
 
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
 /// Reads nothing from a message, which has the member only within JSON text.
-pub(crate) fn deserialize_added_member<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+pub fn deserialize_added_member<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     match deserializer.is_human_readable() {

@@ -1,5 +1,6 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
+mod histories;
 mod verification;
 
 use std::sync::Arc;

@@ -1,0 +1,237 @@
+//! Restores to a time, with wrong wall clocks and with changes of the name and the definition.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use freshdex_cluster::Node;
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::service::Index;
+use freshdex_core::snapshot::HistoryStatus;
+use freshdex_core::{Error, ErrorKind};
+use freshdex_simulation::cluster::Cluster;
+use freshdex_simulation::runner::run_long_simulation;
+use freshdex_simulation::snapshots::{Operator, STORE_REPOSITORY, create_target, update_settings};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::{SECOND, assert_seeds_pass};
+
+fn run_with_operator(seed_count: u64, scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync) {
+    assert_seeds_pass(seed_count, |seed| {
+        run_long_simulation(seed, async |random| {
+            scenario(seed, Operator::start_synchronized_cluster(random).await?).await
+        })
+    });
+}
+
+async fn set_wall_clock_error(cluster: &Cluster, error_seconds: i64, restarts: bool) -> Result<()> {
+    if restarts {
+        cluster.kill_all_nodes();
+        (0..3).for_each(|machine| cluster.start_node(machine));
+    }
+    for node in (0..3).filter_map(|machine| cluster.find_node(machine)) {
+        node.process.set_wall_clock_error(error_seconds);
+    }
+    cluster.wait_until_green().await?;
+    sleep(3 * SECOND).await;
+    Ok(())
+}
+
+/// The bits of the seed choose whether a restart or a step starts the error, and which of them ends it.
+fn check_restore_after_wall_clock_error(error_seconds: i64) {
+    run_with_operator(4, async |seed, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        operator.set_history_retention("5m").await?;
+        let clients = workload.start_clients(1, 250);
+        sleep(3 * SECOND).await;
+        let restored_time = Instant::now();
+        sleep(5 * SECOND).await;
+        drop(clients);
+        sleep(SECOND).await;
+        set_wall_clock_error(cluster, error_seconds, seed & 1 == 0).await?;
+        set_wall_clock_error(cluster, 0, seed & 2 == 0).await?;
+        let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
+        let name = operator.restore_time(restored_time).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
+#[test]
+fn wall_clock_that_is_ahead_releases_no_history() {
+    check_restore_after_wall_clock_error(600);
+}
+
+#[test]
+fn wall_clock_that_was_behind_adds_no_later_write() {
+    check_restore_after_wall_clock_error(-120);
+}
+
+async fn create_index(operator: &Operator, settings: Value) -> Result<Index> {
+    let body =
+        json!({"settings": settings, "mappings": {"properties": {"sku": {"type": "keyword"}}}});
+    let definition = parse_index_definition("products", body.to_string().as_bytes())?;
+    (operator.call_gateway(|node| async move { node.create_index(definition).await })).await
+}
+
+async fn restore_millis(
+    operator: &Operator,
+    source_name: &str,
+    time_millis: i64,
+) -> Result<Result<Index, Error>> {
+    let target = create_target(source_name, &format!("restored-{time_millis}"));
+    let restore = |node: Arc<Node>| async move {
+        let service = node.get_snapshot_service()?;
+        let result = service.restore_history(&target, time_millis).await;
+        if let Ok(index) = &result {
+            service.wait_for_restore(index).await?;
+        }
+        Ok(result)
+    };
+    operator.call_gateway(restore).await
+}
+
+/// Returns a time that is two seconds away from every request.
+async fn choose_idle_millis(operator: &Operator) -> i64 {
+    sleep(4 * SECOND).await;
+    (operator.workload.cluster).convert_to_wall_millis(Instant::now() - 2 * SECOND)
+}
+
+async fn list_histories(operator: &Operator) -> Result<Vec<HistoryStatus>> {
+    let list = |node: Arc<Node>| async move { node.get_snapshot_service()?.list_histories().await };
+    operator.call_gateway(list).await
+}
+
+#[test]
+fn restore_refuses_the_time_of_a_later_index_without_a_history() {
+    run_with_operator(1, async |_, operator| {
+        create_index(&operator, json!({"history_retention": "1h"})).await?;
+        operator.delete_index("products").await?;
+        let absent_millis = choose_idle_millis(&operator).await;
+        create_index(&operator, json!({})).await?;
+        let later_millis = choose_idle_millis(&operator).await;
+        operator.delete_index("products").await?;
+        let result = restore_millis(&operator, "products", later_millis).await?;
+        ensure!(
+            (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::InvalidRequest),
+            "wrong answer: {:?}",
+            result.map(drop)
+        );
+        restore_millis(&operator, "products", absent_millis).await??;
+        Ok(())
+    });
+}
+
+#[test]
+fn restore_has_the_definition_of_its_time_after_many_changes() {
+    run_with_operator(1, async |_, operator| {
+        create_index(&operator, json!({"history_retention": "1h"})).await?;
+        let mut states = Vec::new();
+        for number in 0..40 {
+            let change_definition = move |node: Arc<Node>| async move {
+                if number % 3 == 0 {
+                    let settings = json!({"max_result_window": 100 + number});
+                    return update_settings(&node, "products", settings).await;
+                }
+                let mappings = json!({"properties": {format!("field_{number}"): {"type": "long"}}});
+                (node.change_catalog(CatalogChange::MergeMappings {
+                    index_names: vec!["products".to_owned()],
+                    mappings_json: mappings.to_string(),
+                }))
+                .await?;
+                node.find_index("products").await
+            };
+            let index = operator.call_gateway(change_definition).await?;
+            if number % 8 == 0 {
+                operator.change_index("products").await?;
+                states.push((choose_idle_millis(&operator).await, index.definition));
+            }
+        }
+        operator.delete_index("products").await?;
+        set_wall_clock_error(&operator.workload.cluster, 0, true).await?;
+        for (time_millis, expected) in states {
+            let restored = restore_millis(&operator, "products", time_millis)
+                .await??
+                .definition;
+            ensure!(
+                restored.schema == expected.schema
+                    && restored.mappings_json == expected.mappings_json,
+                "wrong answer: {} instead of {}",
+                restored.mappings_json,
+                expected.mappings_json
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn earliest_time_stays_restorable_for_an_eighth_of_the_retention() {
+    run_with_operator(1, async |_, operator| {
+        operator.set_history_retention("40s").await?;
+        sleep(60 * SECOND).await;
+        for _ in 0..4 {
+            let earliest_millis = list_histories(&operator).await?[0].earliest_millis;
+            let now_millis = (operator.workload.cluster).convert_to_wall_millis(Instant::now());
+            let age_millis = now_millis - earliest_millis;
+            ensure!(
+                (29_000..37_000).contains(&age_millis),
+                "the history has {age_millis} ms"
+            );
+            sleep(5 * SECOND).await;
+            restore_millis(&operator, &operator.get_original_name(), earliest_millis).await??;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn history_covers_the_requests_after_its_setting() {
+    run_with_operator(8, async |_, operator| {
+        let (workload, original) = (&operator.workload, operator.get_original_name());
+        let gateway = workload.cluster.choose_gateway().await;
+        ensure!(workload.send_write(&gateway).await, "the write failed");
+        let receipts = workload.read_receipts(&gateway, 0).await?;
+        operator.set_history_retention("1h").await?;
+        operator.delete_index(&original).await?;
+        sleep(2 * SECOND).await;
+        let name = operator.restore_time(Instant::now()).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
+/// Each step of the history changes the catalog, and a pass over the retained index takes longer than a step.
+#[test]
+fn advancing_history_does_not_restart_the_collection_of_deleted_indexes() {
+    run_with_operator(1, async |_, operator| {
+        let (store, original) = (
+            &operator.workload.cluster.store,
+            operator.get_original_name(),
+        );
+        operator.take_snapshot(STORE_REPOSITORY, &original).await?;
+        operator.delete_index(&original).await?;
+        create_index(&operator, json!({"history_retention": "10s"})).await?;
+        let definition = parse_index_definition("temporary", b"{}")?;
+        let create = |node: Arc<Node>| async move { node.create_index(definition).await };
+        let directory = format!("indexes/{}/", operator.call_gateway(create).await?.id);
+        operator.change_index("temporary").await?;
+        sleep(15 * SECOND).await;
+        store.add_rule(60 * SECOND, |request| {
+            let is_manifest_read =
+                (request.method, request.object_kind) == (Method::Get, ObjectKind::Manifest);
+            (is_manifest_read && !request.is_control)
+                .then_some(StoreFault::DelayRequest(2 * SECOND))
+        });
+        operator.delete_index("temporary").await?;
+        sleep(40 * SECOND).await;
+        let path = store
+            .list_objects()
+            .into_keys()
+            .find(|path| path.starts_with(&directory));
+        ensure!(path.is_none(), "leak: {path:?} remains");
+        Ok(())
+    });
+}
