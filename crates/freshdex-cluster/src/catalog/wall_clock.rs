@@ -80,7 +80,7 @@ impl WallClock {
                 (Coverage::Unmeasured, Some(next)) => {
                     let lag_micros = (next.cluster_micros + reading.wall_micros)
                         .saturating_sub(next.wall_micros + reading.cluster_micros);
-                    micros == passing_micros
+                    wall_micros < next.wall_micros
                         || (lag_micros > MAX_ELECTION_JUMP_MICROS && !measured.is_empty())
                 }
             };

@@ -11,6 +11,7 @@ use freshdex_core::Result;
 use freshdex_runtime::Runtime;
 use freshdex_wal::{EpochEnds, Store, is_seal_size, list_unreplayed_segments};
 use futures::future::try_join_all;
+use tokio::sync::watch;
 
 use super::collector::COLLECTION_INTERVAL;
 use crate::catalog::{ClusterState, INDEXES_DIRECTORY, IndexState};
@@ -29,6 +30,7 @@ pub(super) async fn collect_ancestors(
     endpoint: Arc<Endpoint>,
     store: Store,
     index: IndexState,
+    mut retention_changes: watch::Receiver<Arc<ClusterState>>,
 ) {
     let short_interval = MIN_INTERVAL + INTERVAL_PER_SHARD * index.shards.len() as u32;
     loop {
@@ -37,12 +39,12 @@ pub(super) async fn collect_ancestors(
         let is_rewriting = delete_unused_objects(&store, &state, &index)
             .await
             .unwrap_or(true);
-        runtime
-            .sleep(if is_rewriting {
-                short_interval
-            } else {
-                COLLECTION_INTERVAL
-            })
+        let interval = match is_rewriting {
+            true => short_interval,
+            false => COLLECTION_INTERVAL,
+        };
+        _ = runtime
+            .run_with_timeout(interval, retention_changes.changed())
             .await;
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::Store;
+use tokio::sync::watch;
 
 use super::ancestors::collect_ancestors;
 use super::registry::delete_registrations;
@@ -22,6 +23,26 @@ use crate::rpc::Context;
 /// A replaced state is kept at least this long, for a copy of the prefix that is in progress.
 pub(super) const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
 
+/// Runs another pass after each state that it is sent. A pass is never cancelled, because the next one would start over.
+struct RepeatedTask {
+    states: watch::Sender<Arc<ClusterState>>,
+    _handle: TaskHandle,
+}
+
+impl RepeatedTask {
+    fn spawn<F: Future<Output = ()> + Send + 'static>(
+        context: &Context,
+        state: Arc<ClusterState>,
+        create_task: impl FnOnce(watch::Receiver<Arc<ClusterState>>) -> F,
+    ) -> Self {
+        let (states, receiver) = watch::channel(state);
+        let _handle = context
+            .runtime
+            .spawn(Executor::Transfer, create_task(receiver));
+        Self { states, _handle }
+    }
+}
+
 pub(super) struct Collector {
     deleted_index_count: u64,
     /// Of the last poll.
@@ -30,10 +51,10 @@ pub(super) struct Collector {
     last_period_time: Time,
     /// The state that was durable at `last_period_time`.
     oldest_kept: StateReference,
-    index_task: Option<TaskHandle>,
+    index_task: Option<RepeatedTask>,
     state_task: Option<TaskHandle>,
     /// One for each index that has been split.
-    ancestor_tasks: BTreeMap<IndexId, TaskHandle>,
+    ancestor_tasks: BTreeMap<IndexId, RepeatedTask>,
     /// Measures the age of the histories, while an index has one.
     pub time_meter: Option<TimeMeter>,
 }
@@ -69,27 +90,44 @@ impl Collector {
             || ((is_period_over || has_new_retention) && deleted_index_count > 0)
         {
             self.deleted_index_count = deleted_index_count;
-            let task = delete_indexes(store.clone(), durable.state.clone());
-            self.index_task = Some(context.runtime.spawn(Executor::Transfer, task));
+            let create_task = |states| collect_indexes(store.clone(), states);
+            match &self.index_task {
+                Some(task) => drop(task.states.send_replace(durable.state.clone())),
+                None => {
+                    self.index_task = Some(RepeatedTask::spawn(
+                        context,
+                        durable.state.clone(),
+                        create_task,
+                    ))
+                }
+            }
         }
         let indexes = &durable.state.indexes;
         self.ancestor_tasks
-            .retain(|index_id, _| indexes.contains_key(index_id) && !has_new_retention);
+            .retain(|index_id, _| indexes.contains_key(index_id));
+        for task in self
+            .ancestor_tasks
+            .values()
+            .take_while(|_| has_new_retention)
+        {
+            task.states.send_replace(durable.state.clone());
+        }
         let catalog_version = durable.state.catalog_version;
         let has_new_catalog =
             self.catalog_version.replace(catalog_version) != Some(catalog_version);
-        for (&index_id, index) in
-            (indexes.iter()).take_while(|_| has_new_catalog || has_new_retention)
-        {
+        for (&index_id, index) in (indexes.iter()).take_while(|_| has_new_catalog) {
             if index.split.is_none() && !index.index.definition.ancestor_ids.is_empty() {
                 self.ancestor_tasks.entry(index_id).or_insert_with(|| {
-                    let task = collect_ancestors(
-                        context.runtime.clone(),
-                        context.endpoint.clone(),
-                        store.clone(),
-                        index.clone(),
-                    );
-                    context.runtime.spawn(Executor::Transfer, task)
+                    let create_task = |states| {
+                        collect_ancestors(
+                            context.runtime.clone(),
+                            context.endpoint.clone(),
+                            store.clone(),
+                            index.clone(),
+                            states,
+                        )
+                    };
+                    RepeatedTask::spawn(context, durable.state.clone(), create_task)
                 });
             }
         }
@@ -103,6 +141,14 @@ impl Collector {
                 delete_registrations(&store, oldest_kept.incarnation).await;
             }));
         }
+    }
+}
+
+async fn collect_indexes(store: Store, mut states: watch::Receiver<Arc<ClusterState>>) {
+    states.mark_changed();
+    while states.changed().await.is_ok() {
+        let state = states.borrow_and_update().clone();
+        delete_indexes(store.clone(), state).await;
     }
 }
 
