@@ -11,7 +11,6 @@ use tokio::sync::watch;
 
 use super::ancestors::collect_ancestors;
 use super::registry::delete_registrations;
-use crate::catalog::measured_time::TimeMeter;
 use crate::catalog::retention::Retention;
 use crate::catalog::{
     ClusterState, DurableState, INDEXES_DIRECTORY, StateReference, collect_state_objects,
@@ -55,8 +54,6 @@ pub(super) struct Collector {
     state_task: Option<TaskHandle>,
     /// One for each index that has been split.
     ancestor_tasks: BTreeMap<IndexId, RepeatedTask>,
-    /// Measures the age of the histories, while an index has one.
-    pub time_meter: Option<TimeMeter>,
 }
 
 impl Collector {
@@ -70,7 +67,6 @@ impl Collector {
             index_task: None,
             state_task: None,
             ancestor_tasks: BTreeMap::new(),
-            time_meter: None,
         }
     }
 

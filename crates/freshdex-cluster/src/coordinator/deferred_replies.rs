@@ -5,6 +5,8 @@
 //! 1. Every member has adopted the change and the former owners are fenced, so no further such batch is prepared.
 //! 2. The reports that show this carry the owners' clocks, so the coordinator's clock then exceeds each such commit.
 //! 3. The index's read timestamp has reached that reading.
+//!
+//! By then the history of the index has started too, so every later request can be undone.
 
 use std::time::Duration;
 
@@ -104,8 +106,9 @@ impl Coordinator {
         let adopted_revision = self.membership.get_adopted_revision();
         for deferred in std::mem::take(&mut self.deferred_replies) {
             let is_complete = deferred.barrier_timestamp.is_some_and(|timestamp| {
-                (deferred.changed_index_ids.iter())
-                    .all(|id| self.has_passed_barrier(*id, timestamp))
+                (deferred.changed_index_ids.iter()).all(|id| {
+                    self.has_passed_barrier(*id, timestamp) && self.has_started_window(*id)
+                })
             });
             if is_complete {
                 drop(deferred.sender.send(deferred.reply));

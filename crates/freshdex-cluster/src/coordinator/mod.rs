@@ -80,6 +80,7 @@ use self::split::SplitTimers;
 pub(crate) use self::state_updates::StateReceiver;
 use self::state_updates::StateSender;
 pub(crate) use self::subscriber::RoutingUpdate;
+use crate::catalog::measured_time::TimeMeter;
 use crate::catalog::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, ShardKey};
 use crate::commit::BatchResults;
 use crate::flow::pacer::Pacer;
@@ -150,6 +151,8 @@ pub(crate) struct Coordinator {
     split_timers: SplitTimers,
     /// The cluster clock at the start of the current request or poll.
     clock_timestamp: Timestamp,
+    /// Set while an index has a history.
+    time_meter: Option<TimeMeter>,
 }
 
 impl Coordinator {
@@ -249,6 +252,7 @@ impl Coordinator {
             deferred_replies: Vec::new(),
             split_timers: SplitTimers::new(),
             clock_timestamp: term_start,
+            time_meter: None,
             state,
         }
     }

@@ -175,6 +175,22 @@ impl Coordinator {
         });
     }
 
+    /// Returns whether the index, or its successor after a split, has no window or one whose start is durable.
+    pub(super) fn has_started_window(&self, index_id: IndexId) -> bool {
+        let index = (self
+            .state
+            .indexes
+            .get(&index_id)
+            .filter(|index| !index.is_hidden()))
+        .or_else(|| self.state.find_descendant(index_id));
+        let durable_retention = &self.renewal.get_durable().state.retention;
+        index.map(|index| index.index.id).is_none_or(|id| {
+            self.state.retention.find_window(id).is_none()
+                || (durable_retention.find_window(id))
+                    .is_some_and(|window| window.pending_revision.is_none())
+        })
+    }
+
     /// Returns whether the index existed.
     pub(super) fn delete_index(&mut self, index_id: IndexId) -> bool {
         let index = self.state.indexes.get(&index_id);
@@ -298,11 +314,11 @@ impl Coordinator {
         let retention = self.state.retention.clone();
         let Some(oldest_start) = retention.list_windows().map(|(_, other)| other.start).min()
         else {
-            return self.collector.time_meter = None;
+            return self.time_meter = None;
         };
         let (reading, now) = (self.read_clocks(), self.host.runtime.get_time());
         let has_version_5 = self.has_version_5();
-        let meter = self.collector.time_meter.get_or_insert_with(|| {
+        let meter = self.time_meter.get_or_insert_with(|| {
             TimeMeter::new(
                 &retention.measured_time,
                 &retention.wall_clock,
