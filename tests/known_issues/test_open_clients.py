@@ -1,0 +1,76 @@
+"""Requests of client libraries and frameworks that OpenSearch answers, and the revocation of a client's key."""
+
+import http.client
+import signal
+import tempfile
+import time
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from opensearchpy import Index, OpenSearch, RequestError, analyzer
+
+from expected_failure import check_promise, expect_failure
+from node_test_case import SharedNodeTestCase, list_ids, run_node
+from servers import Json
+
+RELOAD_TIMEOUT_SECONDS = 3
+
+
+class FrameworkTest(SharedNodeTestCase):
+    def send_search(self, body: Json) -> Json:
+        rows = [{"tags": ["new", "H&M"], "title": "cable <5m", "price": "19.99"}]
+        self.create_index("shop", {"tags": "keyword", "title": "text", "price": "text"}, rows)
+        response = self.node.send_request("POST", "/shop/_search", body)
+        self.assertIn(response.status, (200, 400), response.body)
+        check_promise(response.status, 200)
+        return response.body
+
+    @expect_failure
+    def test_python_client_saves_index_with_analyzer_twice(self) -> None:
+        """`Document.init()` calls `Index.save()`."""
+        client = self.enterContext(closing(OpenSearch(self.node.url, timeout=120)))
+        index = Index("shop", using=client)
+        index.analyzer(analyzer("folded", tokenizer="standard", filter=["lowercase", "asciifolding"]))
+        index.save()
+        try:
+            index.save()
+        except RequestError as error:
+            check_promise(error.status_code, 200)
+
+    @expect_failure
+    def test_llama_index_filters_by_all_values(self) -> None:
+        terms = {"terms": ["new", "H&M"], "minimum_should_match_script": {"source": "params.num_terms"}}
+        check_promise(list_ids(self.send_search({"query": {"terms_set": {"tags": terms}}})), ["0"])
+
+    @expect_failure
+    def test_haystack_compares_text_field(self) -> None:
+        """haystack maps a `DecimalField` as `text`, and does not escape a leading `<` or `>`."""
+        query = {"query_string": {"query": 'price:({* TO "29"}) OR (<5m)', "default_field": "title"}}
+        check_promise(list_ids(self.send_search({"query": query})), ["0"])
+
+    @expect_failure
+    def test_searchkit_searches_facet_for_ampersand(self) -> None:
+        self.send_search({"aggs": {"tags": {"terms": {"field": "tags", "include": "H&.*"}}}})
+
+
+class KeyFileTest(unittest.TestCase):
+    @expect_failure
+    def test_last_key_of_file_is_revoked(self) -> None:
+        secret = "tenant-secret-0123456789abcdef"
+        key_path = Path(self.enterContext(tempfile.TemporaryDirectory()), "keys")
+        key_path.write_text(f"read:{secret}\n")
+        node = self.enterContext(run_node([f"--api-key-file={key_path}", "--api-key=admin:operator-0123456789abcdef"]))
+
+        def fetch_status() -> int:
+            with closing(http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=120)) as connection:
+                connection.request("GET", "/", headers={"Authorization": f"Bearer {secret}"})
+                return connection.getresponse().status
+
+        self.assertEqual(fetch_status(), 200)
+        key_path.write_text("# No tenant is left.\n")
+        node.process.send_signal(signal.SIGHUP)
+        deadline = time.monotonic() + RELOAD_TIMEOUT_SECONDS
+        while fetch_status() == 200 and time.monotonic() < deadline:
+            time.sleep(0.1)
+        check_promise(fetch_status(), 401)
