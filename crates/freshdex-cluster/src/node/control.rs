@@ -148,6 +148,7 @@ impl ControlLoop {
                 ?gap,
                 "the process was paused; refusing the writes that it held"
             );
+            self.context.paused_duration += gap;
             self.writes.refuse_held_requests(now);
             self.candidate.restart_failure_detection(now);
             self.heartbeat.refusal_period =

@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub now: Time,
     /// The same moment on the lease clock.
     pub lease_now: Time,
+    /// The sum of the pauses of the process, which it cannot tell from jumps of its monotonic clock.
+    pub paused_duration: Duration,
     /// Of this node's recent PUTs.
     pub median_put_latency: Duration,
     pub state: Arc<ClusterState>,
@@ -93,6 +95,7 @@ impl Context {
             endpoint,
             config,
             metrics,
+            paused_duration: Duration::ZERO,
             median_put_latency: Duration::ZERO,
             state: Arc::default(),
             joins: BTreeMap::new(),

@@ -111,6 +111,32 @@ fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expir
 }
 
 #[test]
+fn delete_outlives_a_jump_of_the_monotonic_clock() {
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 1);
+            create_index(&cluster, RETENTION).await?;
+            write_version(&cluster, OperationKind::Delete, 10).await?;
+            let owner = cluster.choose_gateway().await;
+            owner.process.advance_clock(2 * RETENTION);
+            sleep(10 * SECOND).await;
+            let status = write_version(&cluster, OperationKind::Index, 5).await?;
+            ensure!(
+                status == OperationStatus::VersionConflict,
+                "forgotten delete: {status:?}"
+            );
+            sleep(2 * RETENTION).await;
+            let status = write_version(&cluster, OperationKind::Index, 5).await?;
+            ensure!(
+                status == OperationStatus::Created,
+                "the delete did not expire: {status:?}"
+            );
+            Ok(())
+        })
+    });
+}
+
+#[test]
 fn updated_retention_applies_to_later_deletes_also_after_a_split_and_a_replay() {
     assert_seeds_pass(2, |seed| {
         run_simulation(seed, async |random| {
