@@ -228,6 +228,14 @@ pub async fn cancel_task(request: &Request<'_>, task_number: u64) -> Result<Resp
     loop {
         let index = find_task_index(request.api, task_number).await?;
         let Some(pending) = &index.definition.schema.pending_mapping else {
+            let index = match index.definition.schema.find_running_task() {
+                Some(_) => {
+                    request
+                        .run_until_abandoned(wait_for_end(request.api, task_number))
+                        .await?
+                }
+                None => index,
+            };
             let task = describe_task(request.api, &index).await?["task"].take();
             let tasks = json!({"tasks": {format_task_id(task_number): task}});
             return Ok(create_json_response(&json!({"nodes": {NODE_NAME: tasks}})));

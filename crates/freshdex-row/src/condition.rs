@@ -1,9 +1,10 @@
 //! Decides an operation's outcome from its condition and the state of its key, as OpenSearch does.
 
-use freshdex_core::Version;
 use freshdex_core::operation::{
-    Condition, Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+    Condition, Operation, OperationKind, OperationResult, OperationStatus, ResultDetail,
+    SemanticsVersion,
 };
+use freshdex_core::{Error, Version};
 
 /// The highest `_version` that clients can parse, and that a restore can assign.
 const MAX_DOCUMENT_VERSION: u64 = i64::MAX as u64;
@@ -22,6 +23,15 @@ pub enum KeyState {
 }
 
 impl KeyState {
+    /// Returns the result of an operation whose row the mapping refuses with `error`.
+    #[cold]
+    pub fn create_invalid_result(self, error: Error) -> OperationResult {
+        OperationResult {
+            detail: Some(Box::new(ResultDetail::InvalidDocument(error))),
+            ..self.create_result(OperationStatus::Failed)
+        }
+    }
+
     /// Returns the result of an operation that changes nothing.
     #[inline]
     pub fn create_result(self, status: OperationStatus) -> OperationResult {

@@ -88,9 +88,9 @@ impl Evaluator<'_> {
         let mut new_row = None;
         if operation.kind != OperationKind::Delete {
             let old_members = matches!(state, KeyState::Exists { .. }).then_some(row.members);
-            match self.create_row(old_members, operation, work_bytes)? {
+            match self.create_row(state, old_members, operation, work_bytes)? {
                 Ok(encoded_members) => new_row = Some(encoded_members),
-                Err(status) => return keep_row(state.create_result(status)),
+                Err(result) => return keep_row(result),
             }
             new_state = KeyState::Exists {
                 document_version,
@@ -112,17 +112,22 @@ impl Evaluator<'_> {
     /// Returns the encoded members after a resolved `operation` whose condition holds, or why it changes nothing.
     fn create_row(
         &self,
+        state: KeyState,
         old_members: Option<MemberMap<'_>>,
         operation: &Operation<'_>,
         work_bytes: &mut usize,
-    ) -> Result<Result<Vec<u8>, OperationStatus>> {
+    ) -> Result<Result<Vec<u8>, OperationResult>> {
         let members = match (operation.kind, old_members) {
             (OperationKind::Update | OperationKind::Upsert, Some(mut old_members)) => {
-                self.nest_dotted_keys(&mut old_members, &[])?;
-                let mut members = old_members.clone();
-                let measure_old_row =
-                    || Ok(measure_source(self.schema, &Vec::from_iter(old_members)));
                 let patch = decode_members(operation.members.clone())?;
+                self.nest_before_patch(&mut old_members, &patch)?;
+                let mut members = old_members.clone();
+                let measure_old_row = || {
+                    Ok(measure_source(
+                        self.schema,
+                        &Vec::from_iter(old_members.clone()),
+                    ))
+                };
                 match self.merge_patch(
                     &mut members,
                     &patch,
@@ -130,9 +135,13 @@ impl Evaluator<'_> {
                     measure_old_row,
                     work_bytes,
                 )? {
-                    OperationStatus::Updated => members,
-                    status => return Ok(Err(status)),
+                    OperationStatus::Updated => {}
+                    status => return Ok(Err(state.create_result(status))),
                 }
+                if let Some(error) = self.validate_patched_row(&old_members, &members, operation)? {
+                    return Ok(Err(state.create_invalid_result(error)));
+                }
+                members
             }
             _ => self.rename_members(&decode_members(operation.members.get_upsert_document())?)?,
         };

@@ -62,6 +62,23 @@ impl<'a> Evaluator<'a> {
         Ok(members)
     }
 
+    /// Nests the dotted keys of a row's renamed `members` before `patch` is merged into them.
+    ///
+    /// From [`SemanticsVersion::V5`] on, they stay until after a patch that an earlier schema has left with such keys,
+    /// which must replace the row's.
+    pub fn nest_before_patch(
+        &self,
+        members: &mut MemberMap<'a>,
+        patch: &[SourceMember<'a>],
+    ) -> Result<()> {
+        if self.semantics >= SemanticsVersion::V5
+            && self.upgrade_members(patch)? != self.rename_members(patch)?
+        {
+            return Ok(());
+        }
+        self.nest_dotted_keys(members, &[])
+    }
+
     /// Returns `members` under the names that they have in the current schema.
     ///
     /// Before [`SemanticsVersion::V3`], a dotted key replaces the value in its object. It keeps its name if that member

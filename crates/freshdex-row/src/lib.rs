@@ -19,6 +19,7 @@ mod node_key;
 mod point_patch;
 mod resolution;
 mod source;
+mod validation;
 
 pub use array_patch::is_array;
 pub use condition::{KeyState, decide_change, detects_noop};

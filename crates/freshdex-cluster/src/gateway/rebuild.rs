@@ -1,4 +1,5 @@
 //! Ends each running [rebuild](freshdex_core::schema::rebuild) once its shards have visited all rows, or one has failed.
+//! From cluster version 5 on, a second pass follows the switch to the new mapping, in which rows enter the fields that were added earlier.
 //!
 //! The shards' progress is in their logs and the task is in the catalog, so this keeps no state. It runs on the coordinator's
 //! node. That only avoids duplicate work: each action names the version that it applies to.
@@ -8,11 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::catalog::CatalogChange;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::mapping::RebuildAction;
-use freshdex_core::schema::rebuild::{RebuildOutcome, RebuildProgress};
+use freshdex_core::schema::rebuild::{RebuildOutcome, RebuildProgress, UnfitRow};
+use freshdex_core::search::SourceFilter;
 use freshdex_core::service::{Index, Service, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, Result, Timestamp};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 
 use super::Gateway;
 use crate::catalog::ShardKey;
@@ -21,16 +24,84 @@ use crate::rpc::Alternative;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+const REDACTION_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Returns the number and the reason of the task of `index`, if a row that it still names has failed it.
+fn find_unfit_row(index: &Index) -> Option<(u64, &str, UnfitRow<'_>)> {
+    let task = index.definition.schema.rebuild_task.as_ref()?;
+    let (_, RebuildOutcome::Failed(reason)) = task.end.as_ref()? else {
+        return None;
+    };
+    Some((task.number, reason, UnfitRow::parse_reason(reason)?))
+}
 
 impl Gateway {
     pub(crate) async fn supervise_rebuilds(self: Arc<Self>) {
+        join(self.advance_rebuilds(), self.redact_failures()).await;
+    }
+
+    /// Removes the key of a deleted row from the reason of a failed task, and the value that an earlier release has put there.
+    async fn redact_failures(&self) {
+        loop {
+            self.runtime.sleep(REDACTION_INTERVAL).await;
+            let state = self.endpoint.state.load_full();
+            let is_responsible = state.coordinator == self.endpoint.member.id
+                && state.get_cluster_version() >= ClusterVersion::V5;
+            let indexes = (state.list_visible_indexes())
+                .take_while(|_| is_responsible)
+                .map(|state| &state.index)
+                .filter(|index| find_unfit_row(index).is_some());
+            let indexes = Vec::from_iter(indexes.cloned());
+            drop(state);
+            for index in &indexes {
+                let redaction = self.redact_failure(index);
+                if let Some(Err(error)) = self
+                    .runtime
+                    .run_with_timeout(PROGRESS_TIMEOUT, redaction)
+                    .await
+                {
+                    tracing::debug!(%error, "the row of a failed rebuild will be checked again");
+                }
+            }
+        }
+    }
+
+    async fn redact_failure(&self, index: &Index) -> Result<()> {
+        let Some((task_number, old_reason, mut row)) = find_unfit_row(index) else {
+            return Ok(());
+        };
+        let keys = Vec::from_iter(row.key.map(str::to_owned));
+        let filter = SourceFilter {
+            is_disabled: true,
+            ..SourceFilter::default()
+        };
+        let documents = self.get_documents(index, keys, filter).await?;
+        row.key = row.key.filter(|_| documents.iter().any(Option::is_some));
+        let reason = row.format_reason();
+        if reason == old_reason {
+            return Ok(());
+        }
+        self.apply_rebuild_action(
+            index,
+            RebuildAction::Redact {
+                task_number,
+                reason,
+            },
+        )
+        .await
+    }
+
+    async fn advance_rebuilds(&self) {
         loop {
             let state = self.endpoint.state.load_full();
             let is_coordinator = state.coordinator == self.endpoint.member.id;
             let indexes = (state.list_visible_indexes())
                 .take_while(|_| is_coordinator)
                 .map(|state| &state.index)
-                .filter(|index| index.definition.schema.pending_mapping.is_some());
+                .filter(|index| {
+                    let schema = &index.definition.schema;
+                    schema.pending_mapping.is_some() || schema.find_running_task().is_some()
+                });
             let indexes = Vec::from_iter(indexes.cloned());
             drop(state);
             if indexes.is_empty() {
@@ -47,17 +118,15 @@ impl Gateway {
     }
 
     async fn advance_rebuild(&self, index: &Index) -> Result<()> {
-        let Some(version) =
-            (index.definition.schema.pending_mapping.as_ref()).map(|pending| pending.version)
-        else {
-            return Ok(());
-        };
+        let schema = &index.definition.schema;
+        let version = schema.get_last_rebuild_version();
         let shards = self.read_shard_progress(index).await?;
         let action = if shards.iter().any(|shard| shard.schema_version < version) {
             // A shard adopts a version with a batch.
             return self.commit_empty_batch(index).await.map(drop);
         } else if let Some(reason) = shards.iter().find_map(|shard| shard.failure.clone()) {
-            RebuildAction::Abort(version, RebuildOutcome::Failed(reason))
+            let redacted = UnfitRow::parse_reason(&reason).map(|row| row.format_reason());
+            RebuildAction::Abort(version, RebuildOutcome::Failed(redacted.unwrap_or(reason)))
         } else if shards.iter().all(|shard| shard.is_complete) {
             // Every later read then sees the complete fields. The batch also follows each one that was validated without
             // them, and such a one makes its shard incomplete again if a value does not fit.
@@ -69,10 +138,25 @@ impl Gateway {
             {
                 return Ok(());
             }
-            RebuildAction::Complete(version)
+            match schema
+                .find_running_task()
+                .filter(|_| schema.pending_mapping.is_none())
+            {
+                Some(task) => RebuildAction::Finish {
+                    task_number: task.number,
+                },
+                None if self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V5 => {
+                    RebuildAction::Switch(version)
+                }
+                None => RebuildAction::Complete(version),
+            }
         } else {
             return Ok(());
         };
+        self.apply_rebuild_action(index, action).await
+    }
+
+    async fn apply_rebuild_action(&self, index: &Index, action: RebuildAction) -> Result<()> {
         self.change_catalog(CatalogChange::Rebuild {
             index_id: index.id,
             action,

@@ -31,6 +31,12 @@ pub enum RebuildAction {
     Complete(SchemaVersion),
     /// Ends the rebuild of this version without changing the mapping.
     Abort(SchemaVersion, RebuildOutcome),
+    /// Like `Complete`, but the task continues until `Finish`. Both need cluster version 5.
+    Switch(SchemaVersion),
+    /// The rows of the task's new mapping have also entered the fields that were added before it.
+    Finish { task_number: u64 },
+    /// Replaces the reason of a failed task by one without data that its index no longer has. It needs cluster version 5.
+    Redact { task_number: u64, reason: String },
 }
 
 impl IndexDefinition {
@@ -54,18 +60,41 @@ impl IndexDefinition {
                 }
                 None
             }
-            RebuildAction::Complete(version) if pending_version == Some(*version) => {
-                definition.complete_rebuild().unwrap_or_else(|error| {
-                    definition.clone_from(self);
-                    definition.schema.retire_pending_fields();
-                    Some(RebuildOutcome::Failed(error.message))
-                })
+            RebuildAction::Complete(version) | RebuildAction::Switch(version)
+                if pending_version == Some(*version) =>
+            {
+                let outcome = definition.complete_rebuild();
+                let ends_task = matches!(action, RebuildAction::Complete(_));
+                outcome
+                    .map(|outcome| outcome.filter(|_| ends_task))
+                    .unwrap_or_else(|error| {
+                        definition.clone_from(self);
+                        definition.schema.retire_pending_fields();
+                        Some(RebuildOutcome::Failed(error.message))
+                    })
             }
             RebuildAction::Abort(version, outcome) if pending_version == Some(*version) => {
                 definition.schema.retire_pending_fields();
                 Some(outcome.clone())
             }
-            RebuildAction::Complete(_) | RebuildAction::Abort(..) => None,
+            RebuildAction::Finish { task_number } => (self.schema.find_running_task())
+                .filter(|task| task.number == *task_number && pending_version.is_none())
+                .map(|_| RebuildOutcome::Completed),
+            RebuildAction::Redact {
+                task_number,
+                reason,
+            } => {
+                if let Some(task) = (definition.schema.rebuild_task.as_mut())
+                    .filter(|task| task.number == *task_number)
+                    && let Some((_, RebuildOutcome::Failed(old_reason))) = &mut task.end
+                {
+                    old_reason.clone_from(reason);
+                }
+                None
+            }
+            RebuildAction::Complete(_) | RebuildAction::Switch(_) | RebuildAction::Abort(..) => {
+                None
+            }
         };
         if let Some((task, outcome)) = definition.schema.rebuild_task.as_mut().zip(outcome) {
             task.end = Some((now_millis, outcome));
@@ -74,7 +103,7 @@ impl IndexDefinition {
     }
 
     fn start_task(&mut self, number: u64, request_json: &str, start_millis: u64) -> Result<()> {
-        if self.schema.pending_mapping.is_some() {
+        if self.schema.pending_mapping.is_some() || self.schema.find_running_task().is_some() {
             return Err(Error::invalid_request(format!(
                 "index [{}] has a running rebuild; wait for its task, or cancel it",
                 self.name

@@ -67,6 +67,35 @@ pub enum RebuildOutcome {
     Failed(String),
 }
 
+/// The reason of a rebuild that has stopped at a row.
+pub struct UnfitRow<'a> {
+    /// `None` once the row has been deleted.
+    pub key: Option<&'a str>,
+    pub error: &'a str,
+}
+
+impl<'a> UnfitRow<'a> {
+    const SEPARATOR: &'static str = " does not fit the new mapping: ";
+
+    /// Reads a reason that names a key. The error loses the row's value, which the catalog must not keep.
+    pub fn parse_reason(reason: &'a str) -> Option<Self> {
+        let (document, error) = reason.split_once(Self::SEPARATOR)?;
+        Some(Self {
+            key: Some(document.strip_prefix("document [")?.strip_suffix(']')?),
+            error: error
+                .split_once(", found ")
+                .map_or(error, |(error, _)| error),
+        })
+    }
+
+    pub fn format_reason(&self) -> String {
+        match self.key {
+            Some(key) => format!("document [{key}]{}{}", Self::SEPARATOR, self.error),
+            None => format!("a deleted document{}{}", Self::SEPARATOR, self.error),
+        }
+    }
+}
+
 /// How far one replica has fed the pending fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RebuildProgress {
@@ -120,6 +149,20 @@ impl Schema {
             Some(pending) if field.get_stage() == FieldStage::Pending => &pending.analysis,
             _ => &self.settings.analysis,
         }
+    }
+
+    /// Returns the task of a rebuild that has not ended. Without a pending mapping, it has switched to the new one.
+    pub fn find_running_task(&self) -> Option<&RebuildTask> {
+        (self.rebuild_task.as_deref()).filter(|task| task.end.is_none())
+    }
+
+    /// Returns the last version that has started or ended a rebuild, or 0.
+    pub fn get_last_rebuild_version(&self) -> SchemaVersion {
+        let index = self
+            .changes
+            .iter()
+            .rposition(|change| change.replacement.is_some());
+        index.map_or(0, |index| index as SchemaVersion + 1)
     }
 
     /// Finds the pending field that will have `name`.

@@ -15,7 +15,7 @@ use freshdex_core::value::{
     FieldValue, check_pending_values, extract_charged_fitting_values, extract_charged_values,
 };
 use freshdex_core::value_budget::ValueBudget;
-use freshdex_core::{FieldId, Result, RowId};
+use freshdex_core::{Error, FieldId, Result, RowId};
 use freshdex_row::measure_source;
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
@@ -67,6 +67,8 @@ pub struct RowChange<'a> {
     pub needs_repair: bool,
     /// Whether a member has a value that its fields refuse in a new document, such as a dotted key.
     has_invalid_value: bool,
+    /// Why the mapping refuses the patched row. The outcome is then [`Outcome::Noop`].
+    pub validation_error: Option<Box<Error>>,
     /// Whether the live fields keep their values, so that a mirror field reproduces only what it has already.
     pub keeps_live_fields: bool,
     /// If it is exceeded, `values` is incomplete and the change must be dropped.
@@ -90,6 +92,7 @@ impl<'a> RowChange<'a> {
             has_all_unmapped: false,
             needs_repair: false,
             has_invalid_value: false,
+            validation_error: None,
             keeps_live_fields: false,
             value_budget: ValueBudget::UNLIMITED,
         }

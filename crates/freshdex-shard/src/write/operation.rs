@@ -2,7 +2,7 @@
 
 use freshdex_analysis::WORK_PER_TEXT_BYTE;
 use freshdex_core::operation::{
-    Operation, OperationKind, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
+    Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
 use freshdex_core::schema::DeleteRetention;
 use freshdex_core::value_budget::{MAX_FIELD_VALUE_BYTES, ValueBudget, create_limit_error};
@@ -221,7 +221,12 @@ impl ShardWriter {
         match outcome {
             Outcome::Changed => {}
             Outcome::MeetsArray => unreachable!("a rewrite of the row patches its arrays"),
-            Outcome::Noop => return Ok(key_state.create_result(OperationStatus::Noop)),
+            Outcome::Noop => {
+                return Ok(match change.validation_error.take() {
+                    Some(error) => key_state.create_invalid_result(*error),
+                    None => key_state.create_result(OperationStatus::Noop),
+                });
+            }
             Outcome::TooLarge => return Ok(key_state.create_result(OperationStatus::RowTooLarge)),
         }
 
@@ -291,12 +296,7 @@ impl ShardWriter {
             item.operation.members.get_encoded_bytes(),
             MAX_FIELD_VALUE_BYTES,
         );
-        Ok(OperationResult {
-            detail: Some(Box::new(
-                ResultDetail::InvalidDocument(create_limit_error()),
-            )),
-            ..key_state.create_result(OperationStatus::Failed)
-        })
+        Ok(key_state.create_invalid_result(create_limit_error()))
     }
 
     /// Remembers a delete, or forgets the delete of a row that `operation` creates again.

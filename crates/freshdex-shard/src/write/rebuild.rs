@@ -11,10 +11,10 @@ use bumpalo::Bump;
 use freshdex_analysis::WORK_PER_TEXT_BYTE;
 use freshdex_core::operation::{MemberName, SemanticsVersion};
 use freshdex_core::schema::nested::ChildRole;
-use freshdex_core::schema::rebuild::{FieldStage, RebuildProgress};
+use freshdex_core::schema::rebuild::{FieldStage, RebuildProgress, UnfitRow};
 use freshdex_core::value::check_pending_values;
 use freshdex_core::{FieldId, Result, RowId};
-use freshdex_row::{MemberMap, find_mapped_member};
+use freshdex_row::find_mapped_member;
 
 use super::change::RowChange;
 use super::stored_row::StoredRow;
@@ -23,7 +23,7 @@ use super::{BatchContext, ShardWriter};
 use crate::MISSING_CELL;
 use crate::layout::{FieldTarget, STATE_COLUMN};
 use crate::read::SourceMember;
-use crate::stored::{Delta, DeltaHeader, SourceSize};
+use crate::stored::{DeltaHeader, SourceSize};
 
 /// Reading this many bytes of a row counts like writing one.
 const READ_BYTES_PER_WRITTEN_BYTE: usize = 2;
@@ -96,9 +96,11 @@ impl ShardWriter {
             let members = sort_members(&row, &members);
             if let Err(error) = check_members(&row, &members) {
                 let key = view.get_key(row_id).unwrap_or_default();
-                self.rebuild_failure = Some(format!(
-                    "document [{key}] does not fit the new mapping: {error}"
-                ));
+                let unfit_row = UnfitRow {
+                    key: Some(key),
+                    error: &error.to_string(),
+                };
+                self.rebuild_failure = Some(unfit_row.format_reason());
                 return Ok(None);
             }
             change.keeps_live_fields = is_isolated;
@@ -146,15 +148,6 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
         }
     }
     Ok(())
-}
-
-impl<'a> StoredRow<'a, '_> {
-    /// Like [`Self::read_current_members`], but dotted keys keep their spelling.
-    fn read_renamed_members(&mut self) -> Result<MemberMap<'a>> {
-        let payload = self.read_payload(self.context.layout.delta_family)?;
-        let members = self.read_merged_members(&Delta::decode_payload(payload, self.arena)?)?;
-        self.get_evaluator().rename_members(&members)
-    }
 }
 
 impl<'a> RowChange<'a> {

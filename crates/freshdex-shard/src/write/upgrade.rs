@@ -131,10 +131,17 @@ fn has_unindexed_member(row: &mut StoredRow<'_, '_>, checks_changed_members: boo
 
 impl<'a> StoredRow<'a, '_> {
     /// Returns all members with the changes of the delta, under the names that they have in the current schema.
-    pub fn read_current_members(&mut self) -> Result<MemberMap<'a>> {
+    pub fn read_renamed_members(&mut self) -> Result<MemberMap<'a>> {
         let payload = self.read_payload(self.context.layout.delta_family)?;
         let members = self.read_merged_members(&Delta::decode_payload(payload, self.arena)?)?;
-        self.get_evaluator().upgrade_members(&members)
+        self.get_evaluator().rename_members(&members)
+    }
+
+    /// Like [`Self::read_renamed_members`], with their dotted keys nested.
+    pub fn read_current_members(&mut self) -> Result<MemberMap<'a>> {
+        let mut members = self.read_renamed_members()?;
+        self.get_evaluator().nest_before_patch(&mut members, &[])?;
+        Ok(members)
     }
 }
 
@@ -159,12 +166,14 @@ impl<'a> RowChange<'a> {
         patch: &[SourceMember<'a>],
         operation: &Operation<'_>,
     ) -> Result<Outcome> {
-        let mut members = row.read_current_members()?;
+        let mut members = row.read_renamed_members()?;
+        row.get_evaluator().nest_before_patch(&mut members, patch)?;
         self.reread_bytes = row.count_decoded_bytes();
         let row_bytes: usize = members.values().copied().map(measure_copy).sum();
         row.parsed_bytes += row_bytes;
         let evaluator = row.get_evaluator();
         let mut work_bytes = 0;
+        let old_members = members.clone();
         let measure_old_row = || {
             let old_members = Vec::from_iter(row.read_current_members()?);
             Ok(measure_source(evaluator.schema, &old_members))
@@ -182,6 +191,10 @@ impl<'a> RowChange<'a> {
             OperationStatus::Noop => return Ok(Outcome::Noop),
             OperationStatus::RowTooLarge => return Ok(Outcome::TooLarge),
             _ => {}
+        }
+        if let Some(error) = evaluator.validate_patched_row(&old_members, &members, operation)? {
+            self.validation_error = Some(Box::new(error));
+            return Ok(Outcome::Noop);
         }
         let members = sort_members(row, &members);
         self.reread_bytes = 0;

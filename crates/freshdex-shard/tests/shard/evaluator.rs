@@ -1,5 +1,7 @@
 //! Random operations have the same results and rows in a shard, with its fast paths, as in the row evaluator.
 
+mod validation;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

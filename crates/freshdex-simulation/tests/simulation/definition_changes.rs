@@ -99,6 +99,16 @@ async fn rebuild_price(node: Arc<Node>, index_id: IndexId, field_type: &str) -> 
     Ok(())
 }
 
+async fn wait_for_rebuild_task(node: Arc<Node>) -> Result<()> {
+    loop {
+        let index = node.find_index(INDEX_NAME).await?;
+        if index.definition.schema.find_running_task().is_none() {
+            return Ok(());
+        }
+        sleep(SECOND / 100).await;
+    }
+}
+
 fn hold_segments(fixture: &Fixture, duration: Duration) {
     (fixture.workload.cluster.store).add_rule(duration, |request| {
         (request.object_kind == ObjectKind::Segment && request.method == Method::Put)
@@ -191,11 +201,13 @@ fn search_that_is_delayed_across_a_rebuild_returns_whole_sources() {
         let index = create_index(fixture, 2).await?;
         let (coordinator, index_id) = (find_coordinator(cluster)?, index.id);
         call_node(&coordinator, |node| write_prices(node, index)).await?;
-        // The shards adopt the result only with their next batch, so the search must extend its snapshots.
         call_node(&coordinator, move |node| {
             rebuild_price(node, index_id, "long")
         })
         .await?;
+        call_node(&coordinator, wait_for_rebuild_task).await?;
+        // The shards adopt the field only with their next batch, so the search must extend its snapshots.
+        call_node(&coordinator, add_field).await?;
         let status = cluster.wait_until_green().await?;
         let shards = status
             .shards

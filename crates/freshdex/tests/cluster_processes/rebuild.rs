@@ -216,7 +216,10 @@ async fn failed_or_cancelled_rebuild_changes_nothing() -> Result<()> {
         .unwrap_err()
         .to_string();
     assert!(
-        error.contains("400") && error.contains("document [17]") && error.contains("[XL]"),
+        error.contains("400")
+            && error.contains("document [17]")
+            && error.contains("field [size]: expected a 32-bit integer")
+            && !error.contains("XL"),
         "{error}"
     );
     assert!(
@@ -295,5 +298,50 @@ async fn field_that_is_added_during_a_rebuild_gets_the_new_analyzer() -> Result<
     let query =
         json!({"query": {"multi_match": {"query": "run", "fields": ["title", "subtitle"]}}});
     assert_eq!(client.post_json("/shop/_count", query).await?["count"], 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn failed_task_forgets_a_deleted_row_and_completed_task_has_indexed_the_added_fields()
+-> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    client
+        .send_request(Method::PUT, "/shop", create_old_body())
+        .await?;
+    let lines = generate_lines(&mut StdRng::seed_from_u64(3), 0..ROW_COUNT, true);
+    client.post_json("/shop/_bulk", lines).await?;
+    client
+        .post_json("/shop/_doc/unfit", json!({"size": "XL"}))
+        .await?;
+    let added_fields = json!({"properties": {"seller.name": {"type": "keyword"}}});
+    client
+        .send_request(Method::PUT, "/shop/_mapping", added_fields)
+        .await?;
+    let count_sellers = async || {
+        let query = json!({"query": {"exists": {"field": "seller.name"}}});
+        anyhow::Ok(client.post_json("/shop/_count", query).await?["count"].take())
+    };
+    let body = json!({"mappings": {"properties": {"size": {"type": "integer"}}}});
+
+    let error = client.post_json(REBUILD_PATH, &body).await.unwrap_err();
+    assert!(error.to_string().contains("document [unfit]"), "{error}");
+    assert_eq!(count_sellers().await?, 0);
+    client
+        .send_request(Method::DELETE, "/shop/_doc/unfit", "")
+        .await?;
+    wait_until(TIMEOUT, async || {
+        let error = client.get_json(REBUILD_PATH).await?["error"].to_string();
+        ensure!(
+            error.contains("a deleted document does not fit") && !error.contains("unfit"),
+            "{error}"
+        );
+        Ok(())
+    })
+    .await?;
+
+    client.post_json(REBUILD_PATH, &body).await?;
+    assert_eq!(count_sellers().await?, ROW_COUNT);
     Ok(())
 }

@@ -219,3 +219,20 @@ fn pass_stops_once_the_catalog_has_ended_its_rebuild() {
     apply_action(&mut shard, RebuildAction::Abort(version, outcome));
     assert_eq!(plan_step(&shard), None);
 }
+
+#[test]
+fn dotted_patch_that_was_encoded_before_the_switch_replaces_the_literal_key() {
+    let mut shard = create_shard(json!({}), json!({}));
+    apply_write(
+        &mut shard,
+        Write::new(Index, "key", json!({"size.width": 3})),
+    );
+    let version = rebuild_fields(&mut shard, json!({"size.width": {"type": "long"}}));
+    shard.apply_due_steps();
+    let pending_definition = shard.definition.clone();
+    end_rebuild(&mut shard, RebuildAction::Complete(version));
+    let patch = Write::new(Update, "key", json!({"size.width": 4}));
+    apply_with(&mut shard, &pending_definition, &[patch]);
+    assert_eq!(shard.get_source("key"), Some(json!({"size": {"width": 4}})));
+    verify_all_fields(&shard);
+}
