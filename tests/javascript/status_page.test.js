@@ -16,8 +16,8 @@ const REQUESTS_PER_SECOND = 25;
 const index = "shop";
 
 /** Starts a cluster, and opens the page of one of the two nodes that are not the coordinator. */
-async function openPage(context) {
-  const { nodes, store } = await startCluster(context);
+async function openPage(context, environment) {
+  const { nodes, store } = await startCluster(context, { environment });
   const status = await (await fetch(`${nodes.get("node-0").url}/_freshdex/shards`)).json();
   const names = [status.coordinator, ...status.nodes.filter((name) => name !== status.coordinator)];
   const [coordinator, openedNode, otherNode] = names.map((name) => ({ name, ...nodes.get(name) }));
@@ -256,4 +256,67 @@ test("narrow page shows the whole name of an index", async (context) => {
   });
   await saveScreenshot(page, "narrow");
   assert.equal(isCut, false);
+});
+
+/** Declares a test of an open bug. `checkPromise` returns whether the promise holds, and a failed set-up throws. */
+function expectFailure(name, checkPromise) {
+  test(`known issue: ${name}`, async (context) => {
+    assert.equal(
+      await checkPromise(context),
+      false,
+      "the test passes: make it a regular one, and remove its known issue",
+    );
+  });
+}
+
+expectFailure("page shows that an index is closed", async (context) => {
+  const { page, client, waitForText } = await openPage(context);
+  await createIndex(client);
+  await client.indices.close({ index });
+  // The poll that shows the later index has also seen the closing.
+  await client.indices.create({ index: "later" });
+  await waitForText("#indexes tr", /^later/);
+  return /close/.test(await page.locator("#indexes").textContent());
+});
+
+expectFailure("page does not say that reads fail while they succeed without the store", async (context) => {
+  const { page, client, openedNode, store, waitForText } = await openPage(context, { FRESHDEX_STORE_GRACE: "5m" });
+  await createIndex(client);
+  await waitForText("#indexes tr", /^shopgreen3620\d/);
+  process.kill(store.pid, "SIGSTOP");
+  try {
+    await waitForText("#problems", /the object store has not answered it for [2-9]\d s/);
+    const text = await page.locator("#problems").textContent();
+    const { body } = await new Client({ node: openedNode.url, requestTimeout: TIMEOUT_MILLIS }).count({ index });
+    assert.equal(body.count, ROW_COUNT);
+    return !/Reads and writes through this node fail/.test(text);
+  } finally {
+    process.kill(store.pid, "SIGCONT");
+  }
+});
+
+expectFailure("figures stay in view beside the shards of a lost node", async (context) => {
+  const { page, client, otherNode, waitForText } = await openPage(context);
+  for (let number = 0; number < 30; number++) {
+    await client.indices.create({ index: `marketplace-${number}`, body: { settings: { number_of_shards: 3 } } });
+  }
+  await client.cluster.health({ wait_for_status: "green" });
+  process.kill(otherNode.pid, "SIGKILL");
+  await waitForText("#nodes tr:has(.lost)", "had shards");
+  return page.locator(".scroll:has(#nodes)").evaluate((container) => container.scrollWidth <= container.clientWidth);
+});
+
+expectFailure("key with index patterns gets a page or a new sign-in", async (context) => {
+  const [adminSecret, tenantSecret] = ["admin-0123456789abcdef", "tenant-0123456789abcdef"];
+  const keys = `admin:${adminSecret},read[shop-*]:${tenantSecret}`;
+  const { nodes } = await startCluster(context, {
+    environment: { FRESHDEX_API_KEYS: keys, FRESHDEX_API_KEY: adminSecret },
+  });
+  const fetchPage = (secret) => {
+    const headers = { Accept: "text/html", Authorization: `Basic ${btoa(`operator:${secret}`)}` };
+    return fetch(`${nodes.get("node-0").url}/_freshdex/`, { headers });
+  };
+  assert.equal((await fetchPage(adminSecret)).status, 200);
+  const response = await fetchPage(tenantSecret);
+  return response.status === 401 || response.headers.get("Content-Type").includes("text/html");
 });
