@@ -44,20 +44,6 @@ fn empty_children_are_visited_once() {
     );
 }
 
-/// One scan of the mapped fields per key and per `null` would take minutes.
-#[test]
-fn keys_are_not_compared_with_every_field() {
-    let create_child = |index: usize| json!({format!("unmapped{index}"): 1});
-    let mut children = Vec::from_iter((0..5000).map(create_child));
-    children.extend(vec![Value::Null; 5000]);
-    children.push(json!({"inner": {"f0": "a"}}));
-    let member = Value::from(children);
-    assert_eq!(
-        extract_values("object", FIELD_COUNT, &member, 2000),
-        extract_values("object", 1, &member, 1)
-    );
-}
-
 #[test]
 fn wide_mapping_yields_the_values_of_a_narrow_one() {
     let create_child = |index: usize| {

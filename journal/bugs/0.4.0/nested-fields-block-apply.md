@@ -8,6 +8,6 @@
 
 **Rejected.** Sorting or grouping the inputs for each document would slow down small documents in wide mappings.
 
-**Test.** `wide_objects` in freshdex-core. The reproduction's bulk takes 5 s in a debug build.
+**Tests.** `wide_objects` in freshdex-core, and `keys_cause_a_bounded_number_of_scans`. A test of the keys by their time passed without the fix too, and was dropped. The reproduction's bulk takes 5 s in a debug build.
 
 **Open.** A stored value that does not fit its later fields is still visited once per field.

@@ -95,3 +95,27 @@ impl<'s> InputTree<'s> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_cause_a_bounded_number_of_scans() {
+        let inputs = Vec::from_iter((0..200).map(|field_id| FieldInput {
+            path: vec![(field_id % 100).to_string()],
+            field_id,
+        }));
+        let mut tree = InputTree::new(&inputs);
+        for number in (0..1000).chain(0..1000) {
+            let field_ids = tree.visit_subtree(0, &number.to_string(), |subtree| {
+                Vec::from_iter(subtree.list_leaves(1).map(|input| input.field_id))
+            });
+            match number < 100 {
+                true => assert_eq!(field_ids, [number, number + 100]),
+                false => assert!(field_ids.is_empty()),
+            }
+        }
+        assert_eq!(tree.scan_count, MAX_SCAN_COUNT + 1);
+    }
+}
