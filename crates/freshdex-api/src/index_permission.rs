@@ -43,6 +43,11 @@ impl IndexPermission {
         self.0.is_some()
     }
 
+    /// Reverses [`Self::list_patterns`].
+    pub fn from_patterns(patterns: &[String]) -> Self {
+        Self((!patterns.is_empty()).then(|| patterns.to_vec().into()))
+    }
+
     /// Returns no pattern for a key that is not restricted.
     pub fn list_patterns(&self) -> &[String] {
         self.0.as_deref().map_or(&[], Vec::as_slice)

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::access::{Role, check_role};
 use crate::context_id::ContextId;
 use crate::error::ApiError;
-use crate::handlers::{Request, parse_index_name};
+use crate::handlers::{IndexLookup, Request};
 use crate::index_permission::IndexPermission;
 use crate::limits::check_limit;
 use crate::response::{Response, create_json_response};
@@ -41,8 +41,14 @@ pub fn parse_task_id(text: &str) -> Option<u64> {
         .ok()
 }
 
+/// Returns the last rebuild of `index`, if the current key covers the patterns of the key that has started it.
 fn find_task(index: &Index) -> Option<&RebuildTask> {
-    index.definition.schema.rebuild_task.as_deref()
+    let task = index.definition.schema.rebuild_task.as_deref()?;
+    let is_permitted = task.index_patterns.as_deref().is_none_or(|patterns| {
+        IndexPermission::get_current()
+            .includes_permission(&IndexPermission::from_patterns(patterns))
+    });
+    is_permitted.then_some(task)
 }
 
 /// Returns the index whose last rebuild is this task. A copy of an index has the task of its source, and a later id.
@@ -150,9 +156,17 @@ pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiErr
         MAX_REQUEST_BYTES,
     )?;
     let task_number = ContextId::generate_id(0).number;
-    let action = RebuildAction::Start {
-        task_number,
-        request_json: decode_text(&request.body)?.to_owned(),
+    let request_json = decode_text(&request.body)?.to_owned();
+    let action = match api.service.get_cluster_version() >= ClusterVersion::V5 {
+        true => RebuildAction::StartWithPatterns {
+            task_number,
+            request_json,
+            index_patterns: IndexPermission::get_current().list_patterns().to_vec(),
+        },
+        false => RebuildAction::Start {
+            task_number,
+            request_json,
+        },
     };
     apply_action(api, &index, action).await?;
     let task_id = format_task_id(task_number);
@@ -176,12 +190,8 @@ pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiErr
 }
 
 async fn find_index(request: &Request<'_>) -> Result<Index, ApiError> {
-    let name = parse_index_name(request.route.index_name.as_deref())?;
-    let permission = IndexPermission::get_current();
-    permission.check_name(name)?;
-    let index = request.api.service.find_index(name).await?;
-    permission.check_name(&index.definition.name)?;
-    Ok(index)
+    let name = request.route.index_name.as_deref();
+    (IndexLookup::without_cache().find_index(request.api, name)).await
 }
 
 async fn apply_action(api: &Api, index: &Index, action: RebuildAction) -> Result<(), Error> {

@@ -19,6 +19,11 @@ pub const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(5);
 pub trait PinnedIndex: Send + Sync {
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse>;
 
+    /// Returns whether the index was closed or deleted after it was pinned. The snapshots remain readable.
+    fn has_index_ended(&self) -> bool {
+        false
+    }
+
     /// Makes a drain of a node that holds one of the snapshots wait until they are released.
     async fn delay_drains(&self) -> Result<()>;
 

@@ -105,9 +105,13 @@ async fn read_first_page(request: &mut Request<'_>) -> Result<Response, ApiError
     let response = context
         .read_page(api, page_request, request.start_time)
         .await?;
-    api.contexts
-        .scrolls
-        .insert_context(context_id, context.into(), keep_alive.unwrap_or_default());
+    let pinned = context.pinned.clone();
+    api.contexts.scrolls.insert_context(
+        context_id,
+        context.into(),
+        pinned,
+        keep_alive.unwrap_or_default(),
+    );
     Ok(response)
 }
 
@@ -296,9 +300,10 @@ pub async fn open_point_in_time(request: &mut Request<'_>) -> Result<Response, A
         id,
         PointInTime {
             index,
-            pinned,
+            pinned: pinned.clone(),
             scope,
         },
+        pinned,
         keep_alive,
     );
     Ok(create_json_response(&json!({

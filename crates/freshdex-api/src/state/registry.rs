@@ -1,4 +1,4 @@
-//! The open scrolls or points in time of one node, with their expiry.
+//! The open scrolls or points in time of one node, with their expiry. Closing or deleting an index ends its contexts.
 
 use super::ContextId;
 use std::collections::BTreeMap;
@@ -6,20 +6,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshdex_core::Result;
+use freshdex_core::pinned_index::PinnedIndex;
 use parking_lot::Mutex;
 
 use crate::index_permission::IndexPermission;
 
 struct Entry<T> {
     context: Arc<T>,
+    pinned: Arc<dyn PinnedIndex>,
     permission: IndexPermission,
     keep_alive: Duration,
     last_use_time: Instant,
 }
 
 impl<T> Entry<T> {
-    fn is_permitted(&self) -> bool {
+    fn is_accessible(&self) -> bool {
         IndexPermission::get_current().includes_permission(&self.permission)
+            && !self.pinned.has_index_ended()
     }
 }
 
@@ -32,9 +35,16 @@ impl<T> Default for Registry<T> {
 }
 
 impl<T> Registry<T> {
-    pub fn insert_context(&self, id: ContextId, context: T, keep_alive: Duration) {
+    pub fn insert_context(
+        &self,
+        id: ContextId,
+        context: T,
+        pinned: Arc<dyn PinnedIndex>,
+        keep_alive: Duration,
+    ) {
         let entry = Entry {
             context: Arc::new(context),
+            pinned,
             permission: IndexPermission::get_current(),
             keep_alive,
             last_use_time: Instant::now(),
@@ -51,8 +61,12 @@ impl<T> Registry<T> {
         let mut entries = self.0.lock();
         let entry = entries
             .get_mut(&id)
-            .filter(|entry| entry.is_permitted())
-            .ok_or_else(|| id.create_lost_error("it was closed, or has expired"))?;
+            .filter(|entry| entry.is_accessible())
+            .ok_or_else(|| {
+                id.create_lost_error(
+                    "it was closed, or has expired, or its index was closed or deleted",
+                )
+            })?;
         entry.keep_alive = choose_keep_alive(entry.keep_alive);
         entry.last_use_time = Instant::now();
         Ok(entry.context.clone())
@@ -62,7 +76,7 @@ impl<T> Registry<T> {
     pub fn remove_contexts(&self, id: Option<ContextId>) -> Vec<ContextId> {
         let mut entries = self.0.lock();
         let removed = entries.extract_if(.., |candidate, entry| {
-            id.is_none_or(|id| id == *candidate) && entry.is_permitted()
+            id.is_none_or(|id| id == *candidate) && entry.is_accessible()
         });
         removed.map(|(id, _)| id).collect()
     }
@@ -72,7 +86,7 @@ impl<T> Registry<T> {
         let entries = self.0.lock();
         entries
             .iter()
-            .filter(|(_, entry)| entry.is_permitted())
+            .filter(|(_, entry)| entry.is_accessible())
             .map(|(&id, entry)| (id, entry.context.clone(), entry.keep_alive))
             .collect()
     }
@@ -82,7 +96,7 @@ impl<T> Registry<T> {
             if Arc::strong_count(&entry.context) > 1 {
                 entry.last_use_time = Instant::now();
             }
-            entry.last_use_time.elapsed() <= entry.keep_alive
+            entry.last_use_time.elapsed() <= entry.keep_alive && !entry.pinned.has_index_ended()
         });
     }
 }

@@ -72,9 +72,10 @@ pub struct FirstIdRequest {
 
 pub struct ScrollContext {
     index: Index,
+    pub pinned: Arc<dyn PinnedIndex>,
     scroll: Box<dyn Scroll>,
     /// What the named queries need.
-    phases: Option<(Arc<dyn PinnedIndex>, Box<SearchPhases>)>,
+    phases: Option<Box<SearchPhases>>,
     format: ResponseFormat,
     hit_limit: u32,
     /// The response without its hits. The first page takes its aggregations.
@@ -97,11 +98,7 @@ impl ScrollContext {
         mut search: Search,
     ) -> Result<Self, ApiError> {
         let pinned = api.service.clone().pin_index(&index).await?;
-        let phases = search
-            .request
-            .phases
-            .take()
-            .map(|phases| (pinned.clone(), phases));
+        let phases = search.request.phases.take();
         let mut summary = SearchResponse::default();
         if !search.request.aggregations.is_empty() {
             summary = pinned
@@ -113,11 +110,13 @@ impl ScrollContext {
         }
         let hit_limit = search.request.limit;
         let scroll = pinned
+            .clone()
             .open_scroll(search.request, !search.is_unordered)
             .await?;
         summary.match_count = scroll.get_match_count();
         Ok(Self {
             index,
+            pinned,
             scroll,
             phases,
             format: search.format,
@@ -176,14 +175,14 @@ impl ScrollContext {
     }
 
     async fn run_hit_phases(&self, hits: &[Hit]) -> Result<Option<Box<PhaseResults>>, ApiError> {
-        let Some((pinned, phases)) = &self.phases else {
+        let Some(phases) = &self.phases else {
             return Ok(None);
         };
         let keys = hits.iter().map(|hit| hit.document.key.clone()).collect();
         let mut request = SearchRequest::new(Query::Ids(keys), hits.len() as u32);
         request.source_filter.is_disabled = true;
         request.phases = Some(phases.clone());
-        let response = pinned.search(request).await?;
+        let response = self.pinned.search(request).await?;
         let mut results = response.phase_results.unwrap_or_default();
         let keys = response.hits.iter().map(|hit| &hit.document.key);
         let mut inner_hits = BTreeMap::from_iter(keys.clone().zip(results.inner_hits));

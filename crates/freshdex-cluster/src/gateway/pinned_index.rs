@@ -22,6 +22,7 @@ use crate::catalog::{NodeDescriptor, NodeId};
 use crate::coordinator::view::View;
 use crate::replica::export::{ExportReply, ExportRequest};
 use crate::replica::pins::{IDLE_TIMEOUT, PinId};
+use crate::rpc::index_watch::IndexWatch;
 use crate::rpc::{Alternative, create_reply_error};
 
 const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ pub(super) struct PinnedShards {
     /// `None` for an export, whose pins outlive this value.
     pub renewal_task: Option<TaskHandle>,
     neighbors: NeighborCache,
+    index_watch: IndexWatch,
 }
 
 impl Gateway {
@@ -96,6 +98,7 @@ impl Gateway {
             pin_id,
             renewal_task: Some(self.runtime.spawn(Executor::Transfer, renewal)),
             neighbors: NeighborCache::default(),
+            index_watch: (self.endpoint.index_watches).watch_index(&self.endpoint.state, index),
         };
         let calls = pinned.plan.assignments.iter().map(|assignment| {
             let request = ExportRequest::Pin {
@@ -231,6 +234,10 @@ impl PinnedIndex for PinnedShards {
         let gateway = &self.gateway;
         self.retry_read(|| gateway.search_shards(&self.plan, &request, gateway.runtime.get_time()))
             .await
+    }
+
+    fn has_index_ended(&self) -> bool {
+        self.index_watch.get().is_some()
     }
 
     async fn delay_drains(&self) -> Result<()> {

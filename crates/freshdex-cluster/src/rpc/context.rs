@@ -326,6 +326,7 @@ impl Context {
             != (state.catalog_version, state.coordinator)
         {
             self.endpoint.catalog_signal.notify_one();
+            self.endpoint.index_watches.update_watches(&state);
         }
         self.joins
             .retain(|node_id, _| state.members.contains_key(node_id));

@@ -5,6 +5,7 @@ mod call_group;
 mod clock;
 mod context;
 mod hedge;
+pub(crate) mod index_watch;
 mod message;
 mod peers;
 mod relay;
@@ -36,6 +37,7 @@ pub(crate) struct Endpoint {
     pub state: ArcSwap<ClusterState>,
     /// Wakes its only waiter when `state` gets another catalog or coordinator.
     pub catalog_signal: tokio::sync::Notify,
+    pub index_watches: index_watch::IndexWatches,
     runtime: Runtime,
     calls: Calls,
     hedge_delay: HedgeDelay,
@@ -49,6 +51,7 @@ impl Endpoint {
             network,
             state: ArcSwap::default(),
             catalog_signal: Default::default(),
+            index_watches: Default::default(),
             runtime,
             calls: Calls::default(),
             hedge_delay: HedgeDelay::default(),

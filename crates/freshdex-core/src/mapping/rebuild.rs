@@ -31,6 +31,12 @@ pub enum RebuildAction {
     Complete(SchemaVersion),
     /// Ends the rebuild of this version without changing the mapping.
     Abort(SchemaVersion, RebuildOutcome),
+    /// Like `Start`, and records [`RebuildTask::index_patterns`]. Needs cluster version 5.
+    StartWithPatterns {
+        task_number: u64,
+        request_json: String,
+        index_patterns: Vec<String>,
+    },
     /// Like `Complete`, but the task continues until `Finish`. Both need cluster version 5.
     Switch(SchemaVersion),
     /// The rows of the task's new mapping have also entered the fields that were added before it.
@@ -52,11 +58,21 @@ impl IndexDefinition {
             RebuildAction::Start {
                 task_number,
                 request_json,
+            }
+            | RebuildAction::StartWithPatterns {
+                task_number,
+                request_json,
+                ..
             } => {
                 if (self.schema.rebuild_task.as_ref())
                     .is_none_or(|task| task.number != *task_number)
                 {
                     definition.start_task(*task_number, request_json, now_millis)?;
+                }
+                if let RebuildAction::StartWithPatterns { index_patterns, .. } = action
+                    && let Some(task) = &mut definition.schema.rebuild_task
+                {
+                    task.index_patterns = Some(index_patterns.clone());
                 }
                 None
             }
@@ -117,6 +133,7 @@ impl IndexDefinition {
             start_millis,
             attempt_count: 1,
             end: None,
+            index_patterns: None,
         }));
         Ok(())
     }

@@ -58,6 +58,9 @@ pub struct RebuildTask {
     pub attempt_count: u32,
     /// The time at which it has ended, and how.
     pub end: Option<(u64, RebuildOutcome)>,
+    /// Those of the API key that has started it, which are empty without a limit. `None` below cluster version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index_patterns: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -419,3 +419,35 @@ async fn key_creates_its_index_with_the_aliases_of_a_template() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn key_reaches_only_the_rebuilds_of_keys_whose_patterns_it_covers() -> Result<()> {
+    let tenants = start_tenants().await?;
+    let (operator, tenant) = (&tenants.operator, &tenants.tenant[1]);
+    for (starter, field_type, is_visible) in [(operator, "double", false), (tenant, "float", true)]
+    {
+        let body = json!({"mappings": {"properties": {"count": {"type": field_type}}}});
+        let response = starter.post_json("/_freshdex/rebuild/own-1", body).await?;
+        let task_path = format!("/_tasks/{}", response["task"].as_str().expect("a task id"));
+        for request_line in [
+            format!("GET {task_path}"),
+            format!("POST {task_path}/_cancel"),
+            "GET /_freshdex/rebuild/own-1".to_owned(),
+        ] {
+            send_line(operator, &request_line, "").await?;
+            match is_visible {
+                true => drop(send_line(tenant, &request_line, "").await?),
+                false => assert_status(tenant, &request_line, "", 404).await,
+            }
+        }
+    }
+    let error = tenant
+        .post_json("/_freshdex/rebuild/own-foreign", "{}")
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("do not cover [own-foreign]"),
+        "{error}"
+    );
+    Ok(())
+}

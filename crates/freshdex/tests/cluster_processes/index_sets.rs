@@ -304,6 +304,62 @@ async fn pages_of_a_composite_with_formatted_dates_have_each_bucket_once() -> Re
 }
 
 #[tokio::test]
+async fn scroll_and_point_in_time_survive_a_split_and_end_with_their_index() -> Result<()> {
+    let (_directory, options) = create_options(2, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let [operator, reader] = [0, 1].map(|node| &cluster.get_clients()[node]);
+    load_index(operator, "rows", json!({"type": "long"}), 0.0).await?;
+    let split = json!({"number_of_shards": 4}).to_string();
+    for (changes, is_ended) in [
+        (
+            &[(Method::PUT, "/rows/_settings", split.as_str())][..],
+            false,
+        ),
+        (
+            &[
+                (Method::POST, "/rows/_close", ""),
+                (Method::POST, "/rows/_open", ""),
+            ],
+            true,
+        ),
+        (
+            &[(Method::DELETE, "/rows", ""), (Method::PUT, "/rows", "")],
+            true,
+        ),
+    ] {
+        let point = (reader.post_json("/rows/_search/point_in_time?keep_alive=1h", "")).await?;
+        let scroll = reader.post_json("/rows/_search?scroll=1h", "").await?;
+        for (method, path, body) in changes {
+            operator.send_request(method.clone(), path, body).await?;
+        }
+        for (path, body) in [
+            ("/_search", json!({"pit": {"id": point["pit_id"]}})),
+            (
+                "/_search/scroll",
+                json!({"scroll_id": scroll["_scroll_id"]}),
+            ),
+        ] {
+            match operator.post_json(path, body).await {
+                Ok(page) => assert!(
+                    !is_ended && page["hits"]["hits"][9].is_object(),
+                    "{changes:?}: {page}"
+                ),
+                Err(error) => assert!(
+                    is_ended
+                        && error
+                            .to_string()
+                            .contains("search_context_missing_exception"),
+                    "{changes:?}: {error}"
+                ),
+            }
+        }
+    }
+    let points = operator.get_json("/_search/point_in_time/_all").await?;
+    assert_eq!(points["pits"], json!([]));
+    Ok(())
+}
+
+#[tokio::test]
 async fn exclusion_removes_an_index_that_an_alias_has_selected() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
