@@ -1,5 +1,8 @@
 # The pool
 
+**It is off since release 0.4.0**, and no option turns it on. Testers showed five cases in which a lost pool object, or its repair, ended green without acknowledged rows
+([the bugs](bugs/0.4.0/pools-lose-writes.md)). Nodes still read the pools that 0.3.0 has stored, and tests use the writer to create such pools.
+
 **Problem.** With 500 Zipf writes/s over 1,000 indexes, three nodes sent 1,000 PUTs and 260 LISTs a second: a segment and its witness per write, and a flush per shard and 10 s.
 The floor is one PUT per node and interval, which is 120 a second at 25 ms, and 7 for the lease.
 

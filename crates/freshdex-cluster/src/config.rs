@@ -22,7 +22,9 @@ pub struct NodeConfig {
     /// `usize::MAX` turns that off. See `journal/shared-logs.md`.
     pub min_sharing_shard_count: usize,
     /// A node with replicas of at least this many indexes pools the records of its quiet shards, if
-    /// `repeats_wal_segments` is set. `usize::MAX` turns that off. See `journal/log-pool.md`.
+    /// `repeats_wal_segments` is set. That saves most PUTs of many quiet indexes. It is off because a pool does not notice
+    /// every lost object, and its repair can discard acknowledged writes. Only tests turn it on, to create the pools that
+    /// release 0.3.0 has stored. See `journal/log-pool.md`.
     pub min_pooling_index_count: usize,
     /// Sends each WAL segment twice instead of repeating it, which also hides the slow PUTs of a shard with few writes.
     /// It is off because it doubles the WAL's PUTs; turn it on for such shards on a store with a long latency tail.
@@ -85,7 +87,7 @@ impl Default for NodeConfig {
             wal_interval: None,
             repeats_wal_segments: true,
             min_sharing_shard_count: 5,
-            min_pooling_index_count: 16,
+            min_pooling_index_count: usize::MAX,
             duplicates_wal_puts: false,
             confirms_stored_segments: true,
             freeze_bytes: 128 << 20,

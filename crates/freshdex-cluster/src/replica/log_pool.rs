@@ -4,7 +4,6 @@
 //! open segments in their own logs and keep their epochs. See `journal/log-pool.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_runtime::{Executor, TaskHandle, Time};
@@ -22,16 +21,6 @@ use super::{EventSender, ReplicaEvent, ReplicaSet};
 use crate::catalog::ShardKey;
 use crate::metrics::Counter;
 use crate::rpc::Context;
-
-/// A pooled shard's flushes are this many times rarer, up to the shortest default purge interval.
-const FREEZE_INTERVAL_FACTOR: u32 = 30;
-const MAX_FREEZE_INTERVAL: Duration = Duration::from_mins(5);
-
-pub(super) fn get_pooled_freeze_interval(interval: Duration) -> Duration {
-    (interval * FREEZE_INTERVAL_FACTOR)
-        .min(MAX_FREEZE_INTERVAL)
-        .max(interval)
-}
 
 pub(super) struct LogPool {
     writer: PoolWriter,

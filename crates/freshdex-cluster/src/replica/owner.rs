@@ -11,8 +11,8 @@ use freshdex_wal::{ClosedSection, LogPosition, SegmentUpload};
 
 use super::engine::{ApplyProgress, Engine};
 use super::handover::{RecentSegments, SECTION_RETENTION, SEGMENT_RETENTION, TAIL_TIMEOUT};
-use super::log_policy::LogPolicy;
-use super::log_pool::{PoolMembership, get_pooled_freeze_interval};
+use super::log_policy::{LogPolicy, get_deferred_freeze_interval};
+use super::log_pool::PoolMembership;
 use super::segment_upload::store_segment;
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent, StreamMessage};
@@ -48,7 +48,7 @@ pub(super) struct Owner {
     commit_durations: VecDeque<(Timestamp, Duration)>,
     /// The results for the next report.
     pub relayed_results: Vec<BatchResults>,
-    /// When the next freeze is due, however small the memtables are: outside a pool, and in one. `None` while the log has
+    /// When the next freeze is due, however small the memtables are: normally, and if it is deferred. `None` while the log has
     /// nothing to flush.
     freeze_deadline: Option<[Time; 2]>,
     /// The prepare timestamp of the newest freeze or maintenance step that this owner has logged.
@@ -116,7 +116,7 @@ impl Owner {
         if self.freeze_deadline.is_none() {
             let percent = 75 + context.runtime.generate_random() % 26;
             let interval = self.get_freeze_interval(context);
-            let intervals = [interval, get_pooled_freeze_interval(interval)];
+            let intervals = [interval, get_deferred_freeze_interval(interval)];
             self.freeze_deadline =
                 Some(intervals.map(|interval| context.now + interval * percent as u32 / 100));
         }
@@ -234,7 +234,13 @@ impl Owner {
             self.schedule_freeze(context);
         }
         // Only a flush releases the shared log.
-        let defers_freeze = self.pool_membership.defers_freeze() && self.shared_log_bytes == 0;
+        let defers_freeze = self.shared_log_bytes == 0
+            && (self.pool_membership.defers_freeze()
+                || (self.log_policy).defers_freeze(
+                    context,
+                    self.events.key,
+                    self.participant.get_writer(),
+                ));
         let is_due = is_memtable_full(&engine.statistics, context.config.freeze_bytes)
             || engine.get_active_log_bytes() >= context.config.freeze_bytes
             || self.shared_log_bytes / MAX_SHARED_MEMTABLE_COUNT
@@ -263,6 +269,7 @@ impl Owner {
             if is_due {
                 (self.freeze_deadline, self.shared_log_bytes) = (None, 0);
                 self.pool_membership.has_fragments = has_pooled_operations;
+                (self.log_policy).record_freeze(&self.events.host, self.participant.get_writer());
                 if has_unstored_operations {
                     self.schedule_freeze(context);
                 }

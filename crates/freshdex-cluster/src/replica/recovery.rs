@@ -31,6 +31,9 @@ use super::{EventSender, ReplicaEvent};
 use crate::commit::record::{ReplayedLog, decode_log};
 use crate::rpc::Context;
 
+/// With this many indexes, a node of release 0.3.0 has written a pool.
+const RELEASED_POOLING_INDEX_COUNT: usize = 16;
+
 /// A seal in a shared log fences its other shards too, so a former owner that still has some gets this long to leave it.
 const SHARED_LOG_LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 const SHARED_LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -191,8 +194,8 @@ pub(super) async fn take_over_shard(
         start_sealing();
     }
     let is_handed_over = (early_log.as_ref()).is_some_and(EarlyLog::is_sealed);
-    let may_have_pool =
-        host.endpoint.state.load().indexes.len() >= host.config.min_pooling_index_count;
+    let may_have_pool = host.endpoint.state.load().indexes.len()
+        >= RELEASED_POOLING_INDEX_COUNT.min(host.config.min_pooling_index_count);
     let mut manifest = match claim {
         Ok(Some(manifest)) => host.complete_restore(key, manifest).await?,
         Ok(None) => return Ok(None),

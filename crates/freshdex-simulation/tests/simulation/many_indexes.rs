@@ -177,3 +177,46 @@ fn requested_takeovers_of_a_large_catalog_precede_all_idle_ones() {
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+#[test]
+fn quiet_shards_of_many_indexes_write_no_pool_and_flush_rarely() {
+    let config = NodeConfig {
+        freeze_interval: 4 * SECOND,
+        ..create_node_config()
+    };
+    run_directed_with_config(2, TOPOLOGY, &config, async |fixture| {
+        let (workload, store) = (&fixture.workload, &fixture.workload.cluster.store);
+        fixture.create_tenants(0..16, 1).await?;
+        workload.cluster.wait_until_green().await?;
+        let path = format!("indexes/{}/0/manifest", workload.index.id);
+        let is_flushed_within = async |write_count, duration| {
+            let manifest = store.list_objects().remove(&path);
+            for _ in 0..write_count {
+                let write = workload.send_write_to_shards(&fixture.owner, &[0], 0);
+                ensure!(write.await, "a write failed");
+            }
+            sleep(duration).await;
+            Ok(store.list_objects().remove(&path) != manifest)
+        };
+        // A second freeze can follow the first.
+        is_flushed_within(1, 280 * SECOND).await?;
+        ensure!(
+            !is_flushed_within(3, 60 * SECOND).await?,
+            "a quiet shard was flushed"
+        );
+        let mut paths = store.list_objects().into_keys();
+        ensure!(
+            !paths.any(|path| path.starts_with("pools/")),
+            "a node has written a pool"
+        );
+        ensure!(
+            is_flushed_within(0, 90 * SECOND).await?,
+            "a quiet shard is never flushed"
+        );
+        ensure!(
+            is_flushed_within(150, 6 * SECOND).await?,
+            "a long log was not flushed"
+        );
+        Ok(())
+    });
+}
