@@ -19,6 +19,8 @@ It fails without the GET, with a GET before the question, with a cached seal, wi
 **Tests.** `lost_seals::coordinator_and_a_voter_with_stopped_clocks_vote_for_no_segment_in_place_of_a_lost_seal` was the expected failure. `shared_logs::takeover_trusts_no_seal_of_an_earlier_takeover` failed before the fix.
 The read beside the claim is covered only by the model. The seeded defect is `epoch-confirmed-without-get`.
 
+**The tester's script** repeats its attempt in one process until a write is lost, and its second attempt cannot form a cluster, also with 0.3.0. Four attempts in separate processes each replaced the seal, and acknowledged nothing.
+
 **Cost.** Each write waits for one more GET, 10-40 ms on the reference store, and the coordinator sends up to 100 more GETs a second. Three simulation tests of latency and request counts allow for exactly that.
 Until an upgrade is complete, each busy shard of an upgraded node sends a GET per segment.
 

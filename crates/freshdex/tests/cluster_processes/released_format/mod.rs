@@ -9,6 +9,7 @@ mod generator;
 mod killed_store;
 mod semantics_version_2;
 mod semantics_version_3;
+mod semantics_version_4;
 mod version_4;
 
 use std::collections::{BTreeMap, BTreeSet};

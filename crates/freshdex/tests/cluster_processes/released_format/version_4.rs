@@ -44,7 +44,7 @@ const SCRIPTS: [&str; 5] = [
 ];
 
 /// The body of a search, and its hits and aggregations.
-type Answer = (Value, Value);
+pub type Answer = (Value, Value);
 
 /// Saved beside the objects.
 #[derive(Serialize, Deserialize)]
@@ -64,7 +64,7 @@ async fn send_search(client: &Client, index: &str, body: &Value) -> Result<Value
     wait_until(TIMEOUT, async || Ok(client.post_json(&path, body).await?)).await
 }
 
-async fn check_answers(client: &Client, index: &str, answers: &[Answer]) -> Result<()> {
+pub async fn check_answers(client: &Client, index: &str, answers: &[Answer]) -> Result<()> {
     for (body, expected) in answers {
         let response = send_search(client, index, body).await?;
         ensure!(
@@ -195,7 +195,11 @@ fn list_product_searches() -> Vec<Value> {
 }
 
 /// Returns all rows, and the response to each of `searches`.
-async fn record_answers(client: &Client, index: &str, searches: Vec<Value>) -> Result<Vec<Answer>> {
+pub async fn record_answers(
+    client: &Client,
+    index: &str,
+    searches: Vec<Value>,
+) -> Result<Vec<Answer>> {
     let all_rows = json!({"sort": "_id", "version": true, "seq_no_primary_term": true});
     let mut answers = Vec::new();
     for mut body in searches.into_iter().chain([all_rows]) {
@@ -210,7 +214,7 @@ async fn record_answers(client: &Client, index: &str, searches: Vec<Value>) -> R
     Ok(answers)
 }
 
-async fn send_bulk(client: &Client, index: &str, body: String) -> Result<()> {
+pub async fn send_bulk(client: &Client, index: &str, body: String) -> Result<()> {
     let response = client.post_json(&format!("/{index}/_bulk"), body).await?;
     ensure!(response["errors"] == false, "{response}");
     Ok(())
@@ -254,7 +258,7 @@ async fn write_products(client: &Client, ids: Range<usize>) -> Result<()> {
 }
 
 /// Returns whether an object below `directory` has `text`.
-fn has_object(objects: &Objects, directory: &str, text: &str) -> bool {
+pub fn has_object(objects: &Objects, directory: &str, text: &str) -> bool {
     let is_match = |(path, bytes): (&String, &Vec<u8>)| {
         path.contains(directory) && String::from_utf8_lossy(bytes).contains(text)
     };
