@@ -11,6 +11,7 @@ pub mod index_cache;
 pub mod number;
 pub mod prefetch;
 pub mod recovery;
+mod semantics_version;
 
 pub mod date;
 pub mod integrity;

@@ -1,7 +1,7 @@
 //! Decides which dotted keys are paths, from semantics version 4 on.
 
 use super::{Dynamic, FieldInput, Member, Schema};
-use crate::operation::SemanticsVersion;
+use crate::semantics_version::SemanticsVersion;
 
 impl Schema {
     /// Returns whether a dotted key that starts with the object at `path` is a path into that object, which a row stores
