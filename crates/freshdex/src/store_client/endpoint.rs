@@ -10,7 +10,7 @@ use super::checksum::Checksum;
 use super::location::StoreLocation;
 use super::provider::ClientBuilder;
 use super::transport::StoreConnector;
-use super::validation::ResponseValidator;
+use super::validation::{HtmlCheckingStore, ResponseValidator};
 
 /// How a store departs from its provider's protocol. The default is enough for reading.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -48,7 +48,7 @@ impl Endpoint {
             .build_client(&self.location.bucket, self.dialect, connector)
             .context("cannot configure the object store's client")?;
         Ok(Arc::new(PrefixStore::new(
-            client,
+            HtmlCheckingStore(client),
             self.location.prefix.clone(),
         )))
     }

@@ -3,6 +3,8 @@
 //! The client takes any such response with an ETag for a stored object, and any XML or HTML document for an empty
 //! listing. The maintenance page of a proxy is both.
 
+mod html_objects;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,6 +15,7 @@ use object_store::client::{HttpRequest, HttpResponse};
 use serde::Deserialize;
 use tokio::sync::Mutex;
 
+pub(super) use self::html_objects::HtmlCheckingStore;
 use super::location::Provider;
 use super::probe::ReadBackProbe;
 
@@ -130,10 +133,7 @@ impl ResponseValidator {
 
 async fn validate_body(operation: Operation, response: HttpResponse) -> Result<HttpResponse> {
     if operation == Operation::Get {
-        // The reader of an object verifies its checksum, but would report a page as a corrupt object.
-        let content_type = response.headers().get(http::header::CONTENT_TYPE);
-        let is_html = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
-        ensure!(!is_html, "its Content-Type is text/html");
+        // An object can have any content. `HtmlCheckingStore` tells it from a page.
         return Ok(response);
     }
     let (head, body) = response.into_parts();

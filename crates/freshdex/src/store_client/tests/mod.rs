@@ -327,6 +327,47 @@ async fn success_status_without_an_s3_answer_is_a_failure() {
 }
 
 #[tokio::test]
+async fn html_response_is_an_object_only_if_the_store_lists_it() {
+    const HTML_HEADERS: Headers = &[
+        LAST_MODIFIED,
+        ("Content-Type", "text/html; charset=utf-8"),
+        ("x-amz-request-id", "1"),
+    ];
+    const CONTENT: &str = "<p>>";
+    for (listed_key, size_bytes, etag, is_object) in [
+        ("files/0", 4, "&quot;1&quot;", true),
+        ("files/0", 4, "1", true),
+        ("files/0", 4, "2", false),
+        ("files/0", 5, "1", false),
+        ("files/1", 4, "1", false),
+    ] {
+        let listing: &str = format!(
+            "<ListBucketResult><Contents><Key>{listed_key}</Key><Size>{size_bytes}</Size><ETag>{etag}</ETag>\
+             <LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>"
+        )
+        .leak();
+        let select_answer = move |request: &Parts, _: &[u8]| -> (Answer, Headers) {
+            match request.uri.query() {
+                Some(_) => ((200, listing), &[]),
+                None => ((200, CONTENT), HTML_HEADERS),
+            }
+        };
+        let (factory, _) = start_server_with_headers(&[], select_answer).await;
+        let client = factory.create_clients().unwrap().remove(0);
+        match client.get(&Path::from("files/0")).await {
+            Ok(result) => assert!(
+                is_object && result.bytes().await.unwrap() == CONTENT,
+                "{listing}"
+            ),
+            Err(error) => assert!(
+                !is_object && matches!(error, object_store::Error::Generic { .. }),
+                "{listing}: {error}"
+            ),
+        }
+    }
+}
+
+#[tokio::test]
 async fn answer_without_the_request_id_of_earlier_ones_is_a_failure() {
     let select_answer = |request: &Parts, _: &[u8]| -> (Answer, Headers) {
         match request.uri.to_string().contains("intercepted") {
