@@ -1,6 +1,6 @@
 //! The state of the cluster and of this node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -100,7 +100,7 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
                 && required_health.is_none_or(|health| status.health >= health)
                 && required_node_counts
                     .as_ref()
-                    .is_none_or(|counts| counts.contains(&status.nodes.len()))
+                    .is_none_or(|counts| has_node_count(status, counts))
                 && (!has_shard_condition || satisfies_shard_conditions(status))
         });
         let is_timed_out = Instant::now() >= deadline;
@@ -206,6 +206,24 @@ async fn fetch_index_status(
     Ok((status, has_named_indexes))
 }
 
+/// A node that has received a stop signal stays a member for a moment after its exit, also beside its next process.
+fn count_running_nodes(status: &ClusterStatus) -> usize {
+    let is_running = |name: &&String| {
+        (status.node_states.get(*name)).is_none_or(|node| {
+            !matches!(
+                node.state,
+                NodeState::Draining | NodeState::Stopped | NodeState::Lost
+            )
+        })
+    };
+    BTreeSet::from_iter(status.nodes.iter().filter(is_running)).len()
+}
+
+/// A draining node may still own shards, or may have exited already. So `counts` must hold with it and without it.
+fn has_node_count(status: &ClusterStatus, counts: &RangeInclusive<usize>) -> bool {
+    counts.contains(&count_running_nodes(status)) && counts.contains(&status.nodes.len())
+}
+
 /// Parses `3`, `>=3`, `<3`, `ge(3)` and the like.
 fn parse_node_counts(text: &str) -> Result<RangeInclusive<usize>, ApiError> {
     let (operator, operand) = text.split_at(
@@ -251,8 +269,8 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         "cluster_name": CLUSTER_NAME,
         "status": status.health,
         "timed_out": is_timed_out,
-        "number_of_nodes": status.nodes.len(),
-        "number_of_data_nodes": status.nodes.len(),
+        "number_of_nodes": count_running_nodes(status),
+        "number_of_data_nodes": count_running_nodes(status),
         "discovered_cluster_manager": !status.nodes.is_empty(),
         "active_primary_shards": owner_count,
         "active_shards": active_count,
@@ -340,4 +358,34 @@ pub fn get_cluster_settings(request: &Request<'_>) -> Result<Response, ApiError>
         body["defaults"] = json!({});
     }
     Ok(create_json_response(&body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_that_may_have_exited_satisfies_no_wait_for_its_presence_or_absence() {
+        for (state, running_count) in [
+            ("healthy", 2),
+            ("slow", 2),
+            ("draining", 1),
+            ("stopped", 1),
+            ("lost", 1),
+        ] {
+            let status: ClusterStatus = serde_json::from_value(json!({
+                "health": "green", "coordinator": "n0", "term": 1, "cluster_version": 4, "merges_paused": false,
+                "shards": [], "nodes": ["n0", "n1"],
+                "node_states": {"n0": {"state": "healthy"}, "n1": {"state": state}},
+            }))
+            .unwrap();
+            assert_eq!(count_running_nodes(&status), running_count, "{state}");
+            assert_eq!(
+                ["2", ">=2", ">=1", "1"]
+                    .map(|text| has_node_count(&status, &parse_node_counts(text).ok().unwrap())),
+                [running_count == 2, running_count == 2, true, false],
+                "{state}"
+            );
+        }
+    }
 }
