@@ -91,17 +91,36 @@ impl FileEstimator {
                 return estimate.fractions;
             }
         }
-        // The verification of its inputs fails a job that is planned from a corrupt file.
-        let sample = self.sample.get_or_init(|| {
-            run_verified_read(|| draw_sample(state.family_id, file)).unwrap_or_default()
-        });
-        let fractions = evaluate_sample(sample, state);
+        let fractions = evaluate_sample(self.get_sample(state.family_id, file), state);
         *cached_estimate = Some(Estimate {
             fractions,
             flushed_version: state.flushed_version,
             time: state.now,
         });
         fractions
+    }
+
+    /// Returns the fraction that a purge would keep. It also drops the entries that unflushed writes have replaced.
+    pub(super) fn estimate_current_fraction(
+        &self,
+        file: &Source,
+        family_id: FamilyId,
+        point: &CommitPoint,
+    ) -> f64 {
+        let state = FamilyState {
+            point,
+            family_id,
+            flushed_version: Version::MAX,
+            ignored_version_count: 0,
+            now: Timestamp::ZERO,
+        };
+        evaluate_sample(self.get_sample(family_id, file), &state).live
+    }
+
+    fn get_sample(&self, family_id: FamilyId, file: &Source) -> &[SampledEntry] {
+        // The verification of its inputs fails a job that is planned from a corrupt file.
+        (self.sample)
+            .get_or_init(|| run_verified_read(|| draw_sample(family_id, file)).unwrap_or_default())
     }
 }
 

@@ -52,7 +52,7 @@ pub use file_reference::FileReference;
 pub use file_store::{FileStore, MemoryFileStore};
 pub use freshdex_core::integrity::{CopyState, CorruptionState};
 pub use manifest::{TableEdit, TableManifest};
-pub use merge::{Job, JobInputs, MergeGoal};
+pub use merge::{Job, JobInputs, MergeGoal, OutputLimit, RewriteEstimate};
 pub use opener::ShardOpener;
 pub use options::{IndexLimits, ShardOptions, StoredLimits};
 pub use ordered::{IndexEntry, IndexKey};

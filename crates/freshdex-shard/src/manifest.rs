@@ -301,6 +301,12 @@ impl TableManifest {
         child
     }
 
+    /// Returns the size of the sources that the table shares with no other shard.
+    pub fn count_own_bytes(&self) -> u64 {
+        let own_sources = self.list_sources().filter(|source| !source.is_inherited);
+        own_sources.map(|source| source.file.size_bytes).sum()
+    }
+
     /// Returns whether a file that precedes a split has yet to be rewritten. Quantizers never are.
     pub fn has_inherited_files(&self) -> bool {
         self.list_sources().any(|file| file.is_inherited)

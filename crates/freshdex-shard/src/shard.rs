@@ -15,7 +15,7 @@ use crate::context::ShardContext;
 use crate::layout::ROWS_FAMILY;
 use crate::manifest::{FlushPoint, Tier};
 use crate::memtables::Memtables;
-use crate::merge::{Generation, JobPlanner, Tiers, get_memtable_bytes};
+use crate::merge::{Generation, JobPlanner, OutputLimit, Tiers, get_memtable_bytes};
 use crate::sources::Source;
 use crate::table::Table;
 use crate::text_removals::TextRemovals;
@@ -91,7 +91,18 @@ impl Shard {
     /// Plans the most urgent merge whose inputs no live [`Job`] or [`crate::TableEdit`] reserves.
     pub fn plan_merge(&self, name_prefix: &str, goal: MergeGoal) -> Option<Job> {
         let (planner, table) = self.get_planner_and_table();
-        planner.plan_merge(name_prefix, table, goal)
+        planner.plan_merge(name_prefix, table, goal, OutputLimit::UNLIMITED)
+    }
+
+    /// Like [`Self::plan_merge`], among the merges whose output is within `limit`.
+    pub fn plan_limited_merge(
+        &self,
+        name_prefix: &str,
+        goal: MergeGoal,
+        limit: OutputLimit,
+    ) -> Option<Job> {
+        let (planner, table) = self.get_planner_and_table();
+        planner.plan_merge(name_prefix, table, goal, limit)
     }
 
     /// Plans the rewrite of the next file that the shard shares since a split, and returns that file too.

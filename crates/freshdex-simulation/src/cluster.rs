@@ -275,7 +275,7 @@ impl Cluster {
         machine.process_ids.clear();
     }
 
-    pub(crate) fn get_cache(&self, machine: usize) -> Arc<MemoryCache> {
+    pub fn get_cache(&self, machine: usize) -> Arc<MemoryCache> {
         self.machines
             .lock()
             .entry(machine)

@@ -12,6 +12,7 @@ use super::Coordinator;
 use super::health::Symptom;
 use super::placement::{ShardCondition, get_desired_replica_count};
 use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
+use crate::replica::BLOCKED_MAINTENANCE_PREFIX;
 
 /// A write fails after this long.
 const STALLED_PUT_AGE: Duration = Duration::from_secs(10);
@@ -276,6 +277,12 @@ impl Coordinator {
                     }),
                 ),
             },
+        };
+        let health = match &shard.warning {
+            Some(warning) if warning.starts_with(BLOCKED_MAINTENANCE_PREFIX) => {
+                health.min(Health::Yellow)
+            }
+            _ => health,
         };
         let reasons = reason.into_iter().chain(shard.warning.clone());
         let reason = reasons.reduce(|reason, warning| format!("{reason}; {warning}"));

@@ -5,6 +5,9 @@
 /// The bytes in flight per index without pressure, on a node of up to 8 cores. The limit shrinks with pressure, which delays writes gradually.
 pub(crate) const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
 
+/// The pressure of an owner whose cache directory has space only for deletes.
+pub(crate) const EXHAUSTED_DISK_PRESSURE: f32 = 1f32.next_down().next_down();
+
 pub(crate) fn compute_window_bytes(pressure: f32) -> usize {
     (MAX_BYTES_IN_FLIGHT * (1.0 - pressure).max(0.0).powi(3)).ceil() as usize
 }

@@ -33,7 +33,7 @@ use crate::coordinator::CoordinatorHost;
 use crate::coordinator::view::Routing;
 use crate::flow::heap_pressure::EXHAUSTED_MEMORY_PRESSURE;
 use crate::flow::write_admission::{WaitCause, WriteAdmission};
-use crate::flow::write_window::compute_window_bytes;
+use crate::flow::write_window::{EXHAUSTED_DISK_PRESSURE, compute_window_bytes};
 use crate::metrics::{Counter, Stage};
 use crate::replica::{ReplicaHost, request_takeovers};
 use crate::rpc::Context;
@@ -381,16 +381,21 @@ impl IndexDispatcher {
         }
     }
 
-    /// While a node's memory is exhausted, the window holds one request. So only the front of the queue needs a check.
+    /// While a node's memory or disk is exhausted, the window holds one request. So only the front of the queue needs a check.
     fn refuse_added_data(&mut self, context: &Context, index_id: IndexId) {
-        if context.get_publication(index_id).pressure != EXHAUSTED_MEMORY_PRESSURE {
-            return;
-        }
-        while let Some(request) = self.queue.pop_front_if(|request| request.may_add_data()) {
-            request.fail_request(Error::overloaded(
+        let message = match context.get_publication(index_id).pressure {
+            EXHAUSTED_MEMORY_PRESSURE => {
                 "a node with a replica of the index has nearly exhausted its memory, so the index accepts only deletes; \
-                 if this persists, delete data, or add memory or nodes",
-            ));
+                 if this persists, delete data, or add memory or nodes"
+            }
+            EXHAUSTED_DISK_PRESSURE => {
+                "the cache directory of a node with a shard of the index is nearly full, so the index accepts only deletes; \
+                 if this persists, see the reasons of /_cluster/health"
+            }
+            _ => return,
+        };
+        while let Some(request) = self.queue.pop_front_if(|request| request.may_add_data()) {
+            request.fail_request(Error::overloaded(message));
         }
     }
 

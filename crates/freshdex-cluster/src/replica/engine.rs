@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
 use freshdex_shard::{MaintenanceStep, Priority, ShardStatistics, ShardWriter};
 use freshdex_wal::LogPosition;
 
+use super::disk_budget::{DiskAdmission, DiskShare};
 use super::reclamation::Reclamation;
 use super::requests::{MaintenanceGoal, MaintenanceRequest};
 use super::retention::SnapshotRetention;
@@ -16,10 +18,11 @@ use super::storage::ReplicaStorage;
 use super::storage::scrubber::scrub_files;
 use super::unflushed_budget::UnflushedShare;
 use super::utilization::ApplyUtilization;
-use super::{EventSender, ReplicaEvent};
+use super::{BLOCKED_MAINTENANCE_PREFIX, EventSender, ReplicaEvent, ReplicaReport, ReplicaState};
 use crate::catalog::{NodeId, Watermark};
 use crate::commit::history::History;
 use crate::commit::{BatchId, CommittedBatch, Payload};
+use crate::flow::write_window::EXHAUSTED_DISK_PRESSURE;
 use crate::rpc::{Alternative, Context};
 
 /// A job reports its progress after a number of operations that doubles from the first to the second of these. Its
@@ -50,6 +53,9 @@ pub(super) struct Engine {
     /// Of the batches that `history` keeps until a flush. Writes that change little make them larger than the memtables.
     unflushed_log_bytes: u64,
     unflushed_share: UnflushedShare,
+    disk_share: DiskShare,
+    /// A standby exerts none. One that lacks the space for its shard is replaced instead.
+    disk_pressure: f32,
     /// A standby's last one, with its send time.
     flush_request: Option<(Time, Option<TaskHandle>)>,
     /// Of the last received freeze.
@@ -101,6 +107,8 @@ impl Engine {
                 events.key.index_id,
                 context.config.max_unflushed_bytes,
             ),
+            disk_share: DiskShare::new(events.host.disk_budget.clone()),
+            disk_pressure: 0.0,
             freeze_timestamp: Timestamp::ZERO,
             applied: None,
             defers_reports: false,
@@ -277,6 +285,18 @@ impl Engine {
                 0 => 0,
                 log_bytes => log_bytes.max(self.statistics.tiers.memtable_bytes),
             });
+        self.update_disk_share();
+        self.disk_pressure = match self.disk_share.admission {
+            _ if remote_owner.is_some() => 0.0,
+            DiskAdmission::AllWrites(pressure) => pressure,
+            // A gateway of an earlier release would take that pressure for a small window.
+            DiskAdmission::OnlyDeletes
+                if context.state.get_cluster_version() >= ClusterVersion::V5 =>
+            {
+                EXHAUSTED_DISK_PRESSURE
+            }
+            DiskAdmission::OnlyDeletes | DiskAdmission::NoWrites => 1.0,
+        };
         if let Some(owner) = remote_owner
             && self.exceeds_memory_share()
         {
@@ -301,8 +321,37 @@ impl Engine {
                 log_mib = self.unflushed_log_bytes >> 20,
                 run_mib,
                 source_count,
+                disk = ?self.disk_share.admission,
                 "flushes or merges are behind; delaying writes"
             );
+        }
+    }
+
+    fn update_disk_share(&mut self) {
+        // An inherited file is shared with other replicas.
+        let manifest = self.storage.get_manifest();
+        let unflushed_bytes = match self.unflushed_log_bytes {
+            0 => 0,
+            _ => self.statistics.tiers.memtable_bytes,
+        };
+        let table_bytes = manifest.table.count_own_bytes();
+        self.disk_share.set_sizes(table_bytes, unflushed_bytes);
+    }
+
+    /// Adds a full disk and failing jobs to an owner's `report`.
+    pub(super) fn report_blocked_maintenance(&self, report: &mut ReplicaReport) {
+        let Some(causes) = self.storage.describe_blocked_maintenance() else {
+            return;
+        };
+        if report.state == ReplicaState::Open && self.storage.has_permanent_disk_shortage() {
+            report.state = ReplicaState::UploadsStalled;
+        }
+        let endpoint = &self.events.host.endpoint;
+        if endpoint.state.load().get_cluster_version() >= ClusterVersion::V4 {
+            report.prepend_warning(&format!(
+                "{BLOCKED_MAINTENANCE_PREFIX}{}: {causes}",
+                endpoint.member.name
+            ));
         }
     }
 
@@ -336,7 +385,12 @@ impl Engine {
         let writer = self
             .writer
             .as_ref()
-            .filter(|_| self.get_pressure() == 0.0)?;
+            .filter(|_| self.get_backlog_pressure() == 0.0)
+            .filter(|writer| match self.disk_share.admission {
+                DiskAdmission::AllWrites(_) => true,
+                DiskAdmission::OnlyDeletes => !writer.is_rebuilding(),
+                DiskAdmission::NoWrites => false,
+            })?;
         self.reclamation.plan_step(
             context,
             &self.storage,
@@ -355,9 +409,9 @@ impl Engine {
         self.count_log_bytes_after(self.freeze_timestamp)
     }
 
-    /// Returns whether the node needs this replica's memory, and no flush is about to release it.
+    /// Returns whether the node needs this replica's memory or disk space, and no flush is about to release it.
     pub(super) fn exceeds_memory_share(&self) -> bool {
-        self.unflushed_share.needs_flush()
+        (self.unflushed_share.needs_flush() || self.disk_share.needs_flush)
             && self.get_active_log_bytes() >= self.unflushed_log_bytes
     }
 
@@ -386,24 +440,31 @@ impl Engine {
         let source_fraction = self.statistics.source_count as f64 / f64::from(MAX_SOURCE_COUNT);
         let memtable_level = memtable_count + 4.0 - MEMTABLES_WITHOUT_PRESSURE as f64;
         let merge_level = run_fraction.max(source_fraction) * 12.0 - 4.0;
-        let min_level =
-            if self.storage.is_merge_forced() || self.storage.signals.lock().is_splitting {
-                4.0
-            } else {
-                0.0
-            };
+        let min_level = if self.storage.is_merge_forced()
+            || self.storage.signals.lock().is_splitting
+            || self.disk_share.admission != DiskAdmission::AllWrites(0.0)
+        {
+            4.0
+        } else {
+            0.0
+        };
         memtable_level.max(merge_level).clamp(min_level, 8.0)
     }
 
     /// Returns whether the replica exerts admission pressure, or its memtables are halfway there.
     pub(super) fn has_flush_backlog(&self) -> bool {
         let freeze_bytes = self.events.host.config.freeze_bytes;
-        self.get_pressure() > 0.0
+        self.get_backlog_pressure() > 0.0
             || self.get_unflushed_bytes() > freeze_bytes * MEMTABLES_WITHOUT_PRESSURE / 2
     }
 
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.
     pub(super) fn get_pressure(&self) -> f32 {
+        self.get_backlog_pressure().max(self.disk_pressure)
+    }
+
+    /// Returns the part of the admission pressure that does not depend on the disk space.
+    fn get_backlog_pressure(&self) -> f32 {
         let config = &self.events.host.config;
         let tiers = &self.statistics.tiers;
         let pressures = [

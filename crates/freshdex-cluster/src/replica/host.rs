@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::AddressedEvent;
+use super::disk_budget::DiskBudget;
 use super::log_check::RequirementReads;
 use super::memory_quarantine::MemoryQuarantine;
 use super::opening_pacer::OpeningPacer;
@@ -51,6 +52,7 @@ pub(crate) struct ReplicaHost {
     pub transfer_store: Store,
     pub(super) repository_opener: RepositoryOpener,
     pub cache: Arc<dyn Cache>,
+    pub(super) disk_budget: Arc<DiskBudget>,
     /// Of the open replicas.
     pub storages: ArcSwap<StorageMap>,
     pub pins: Pins,
@@ -103,6 +105,7 @@ impl ReplicaHost {
             transfer_store,
             repository_opener,
             memory_quarantine: MemoryQuarantine::start(context.runtime.clone(), &cache),
+            disk_budget: DiskBudget::new(cache.clone(), context.runtime.clone()),
             cache,
             storages: ArcSwap::default(),
             pins: Pins::default(),

@@ -88,7 +88,19 @@ pub(crate) struct ReplicaReport {
 /// A coordinator takes a warning for a failure below cluster version 4.
 pub(super) const WARNING_PREFIX: &str = "warning: ";
 
+/// Starts a warning that makes the shard yellow. A coordinator of an earlier release only shows it.
+pub(crate) const BLOCKED_MAINTENANCE_PREFIX: &str = "maintenance is blocked on node ";
+
 impl ReplicaReport {
+    /// A failure takes precedence.
+    pub(super) fn prepend_warning(&mut self, warning: &str) {
+        self.failure = match (&self.failure, self.get_warning()) {
+            (None, _) => Some(format!("{WARNING_PREFIX}{warning}")),
+            (_, Some(other)) => Some(format!("{WARNING_PREFIX}{warning}; {other}")),
+            (Some(_), None) => return,
+        };
+    }
+
     pub(crate) fn get_failure(&self) -> Option<&String> {
         self.failure
             .as_ref()
@@ -109,7 +121,8 @@ pub(crate) enum ReplicaState {
     Failed,
     /// It has loaded the shard, whether or not it is caught up.
     Open,
-    /// Like [`Self::Open`], for an owner whose flushes or uploads of table files are far slower than a peer's.
+    /// Like [`Self::Open`], for an owner whose flushes or uploads of table files are far slower than a peer's,
+    /// or whose cache directory is full and cannot be freed.
     UploadsStalled,
     /// Like [`Self::Open`], for a standby that applies batches most of the time.
     Saturated,

@@ -4,6 +4,7 @@ mod cache_cleanup;
 mod catch_up;
 pub(crate) mod client_read;
 mod deferred_requests;
+mod disk_budget;
 pub(crate) mod disk_comparison;
 pub(crate) mod doc_value_request;
 mod early_log;
@@ -64,7 +65,8 @@ pub(crate) use self::host::ReplicaHost;
 use self::lifecycle::Replica;
 use self::log_pool::{LogPool, PoolEvent};
 pub(crate) use self::message::{
-    OwnerReport, ReplicaReport, ReplicaState, Replication, StreamMessage, Subscription,
+    BLOCKED_MAINTENANCE_PREFIX, OwnerReport, ReplicaReport, ReplicaState, Replication,
+    StreamMessage, Subscription,
 };
 pub(crate) use self::opening_pacer::request_takeovers;
 use self::pool_recovery::PoolCollector;
@@ -104,7 +106,8 @@ pub(crate) enum ReplicaEvent {
     Fenced,
     /// The replica cannot continue, and is opened again after a delay.
     Failed(Error),
-    /// Like [`Self::Failed`], and the table is closed, so that its files are verified and fetched again.
+    /// Like [`Self::Failed`], and the table is closed, so that its files are verified and fetched again. An owner also
+    /// sends it if the files of its manifest fit only without those of the open table.
     CacheCorrupt(Error),
     /// Background work waits for the repair of an object, or with `None`, continues.
     Blocked(Option<Error>),
@@ -372,10 +375,12 @@ impl ReplicaSet {
             let Some(replica) = self.replicas.get_mut(&key) else {
                 continue;
             };
-            reports.push(replica.create_report(is_heartbeat));
-            if let Some((owner, _)) = replica.get_owner() {
+            let mut report = replica.create_report(is_heartbeat);
+            if let Some((owner, engine)) = replica.get_owner() {
                 results.append(&mut owner.relayed_results);
+                engine.report_blocked_maintenance(&mut report);
             }
+            reports.push(report);
         }
         reports
     }

@@ -103,6 +103,11 @@ impl ReplicaHost {
         state.members.keys().any(is_staying) && self.pins.lock().values().any(has_running_task)
     }
 
+    pub(super) fn has_pinned_snapshot(&self, key: ShardKey) -> bool {
+        (self.pins.lock().values())
+            .any(|pin| pin.index_id == key.index_id && pin.snapshots.contains_key(&key.shard_id))
+    }
+
     pub(super) fn find_pinned_snapshot(
         &self,
         pin_id: PinId,

@@ -1,16 +1,21 @@
 //! Requests for a replica's background work.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::schema::rebuild::RebuildProgress;
 use freshdex_core::service::TierStatistics;
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_shard::FileReference;
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaHost;
+use super::storage::job_failures::JobType;
 use crate::catalog::ShardKey;
 use crate::rpc::{Request, RequestKind};
+
+/// Exceeds the time in which a shard leaves a node with a failed disk.
+const JOB_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What is to hold for all writes up to a timestamp.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -25,7 +30,7 @@ pub(crate) enum MaintenanceGoal {
     Purge,
 }
 
-/// To the owner: pursues `goal`, and replies whether it is reached.
+/// To the owner: pursues `goal`, and replies whether it is reached. Fails if a job that it needs keeps failing.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MaintenanceRequest {
     pub key: ShardKey,
@@ -60,7 +65,26 @@ impl Request for MaintenanceRequest {
             signals.purge_through = signals.purge_through.max(through);
             is_reached &= table.get_purged_timestamp() >= through;
         }
-        Ok(is_reached)
+        let is_required = |job_type: JobType| match job_type {
+            JobType::Flush => true,
+            JobType::Merge => matches!(goal, MaintenanceGoal::Merge | MaintenanceGoal::Purge),
+            JobType::Purge | JobType::InheritedRewrite => goal == MaintenanceGoal::Purge,
+            JobType::SpaceReclamation => false,
+        };
+        let failure = (signals.job_failures.list_failures(JOB_FAILURE_TIMEOUT))
+            .find(|(job_type, _)| !is_reached && is_required(*job_type));
+        let Some((job_type, description)) = failure else {
+            return Ok(is_reached);
+        };
+        // Other requests set their goals again, and the next one starts with a new attempt.
+        (signals.merge_through, signals.purge_through) = (Timestamp::ZERO, Timestamp::ZERO);
+        if job_type != JobType::Flush {
+            signals.job_failures.remove_failure(job_type);
+        }
+        Err(Error::overloaded(format!(
+            "shard {} on node {} cannot complete the request, because {description}",
+            key.shard_id, host.endpoint.member.name
+        )))
     }
 }
 

@@ -10,7 +10,7 @@ use bumpalo::Bump;
 use super::job::JobKind;
 use super::payloads::{choose_encoder, list_inputs};
 use super::selection::Selection;
-use super::{Job, JobPlanner};
+use super::{Job, JobPlanner, RewriteEstimate};
 use crate::FileReference;
 use crate::directory::filter_record;
 use crate::layout::ROWS_FAMILY;
@@ -47,13 +47,21 @@ impl JobPlanner {
                 (is_stored, numbers.collect::<Vec<_>>())
             })?;
         let file = source.file.clone();
+        let input = &table.families[family_id].files[index];
+        let point = self.timeline.lock().get_newest_point().clone();
+        let live_fraction =
+            (input.estimator).estimate_current_fraction(&input.source, family_id, &point);
+        let estimate = RewriteEstimate {
+            output_bytes: (file.size_bytes as f64 * live_fraction) as u64,
+            freed_bytes: 0,
+        };
         let kind = JobKind::Merge {
             family_id,
             inputs: index..index + 1,
             enters_base: false,
         };
         let job = self.create_job(name_prefix, table, kind, vec![file.name.clone()])?;
-        Some((file, job))
+        Some((file, job.with_estimate(estimate)))
     }
 }
 

@@ -30,7 +30,7 @@ use crate::sources::{FamilySources, Source};
 use crate::stored::StoredSource;
 use crate::table::Table;
 use crate::timeline::Timeline;
-use crate::{FileStore, JobInputs, TableEdit};
+use crate::{FileStore, JobInputs, RewriteEstimate, TableEdit};
 
 pub(super) enum JobKind {
     /// `point` is the directory at `end`.
@@ -101,6 +101,7 @@ pub struct Job {
     context: JobContext,
     kind: JobKind,
     reservation: Reservation,
+    estimate: RewriteEstimate,
 }
 
 impl Job {
@@ -109,7 +110,24 @@ impl Job {
             context,
             kind,
             reservation,
+            estimate: RewriteEstimate::default(),
         }
+    }
+
+    pub(super) fn with_estimate(mut self, estimate: RewriteEstimate) -> Self {
+        self.estimate = estimate;
+        self
+    }
+
+    /// A flush and a training rewrite no file, so theirs is 0.
+    pub fn get_estimate(&self) -> RewriteEstimate {
+        self.estimate
+    }
+
+    /// Makes the job create its files in `store`, which must also open those of the shard.
+    pub fn with_store(mut self, store: Arc<dyn FileStore>) -> Self {
+        self.context.store = store;
+        self
     }
 
     /// Limits the formats of the outputs to those of `cluster_version`. The default is the newest version.

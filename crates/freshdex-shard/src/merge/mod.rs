@@ -3,6 +3,7 @@
 mod inherited;
 mod inputs;
 mod job;
+mod output_limit;
 mod packs;
 mod payloads;
 mod policy;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 
 pub use inputs::JobInputs;
 pub use job::Job;
+pub use output_limit::{OutputLimit, RewriteEstimate};
 pub(crate) use tiers::{Generation, Tiers, get_memtable_bytes};
 
 use crate::directory::CommitPoint;
@@ -45,6 +47,8 @@ pub enum MergeGoal {
     Purge { through: Timestamp },
     /// Only those among runs, which bound the source count while merges are paused.
     RunsOnly,
+    /// Only the purges of files of any tier and age that have at least this fraction of dead bytes, the highest first.
+    DiskSpace { min_dead_fraction: f64 },
 }
 
 /// The resource that a flush reserves. File names have a dot, and family names differ from it.
@@ -148,6 +152,7 @@ impl JobPlanner {
         name_prefix: &str,
         table: Arc<Table>,
         mut goal: MergeGoal,
+        output_limit: OutputLimit,
     ) -> Option<Job> {
         if let MergeGoal::Purge { through } = &mut goal {
             *through = table.manifest.last_change.min(*through);
@@ -171,22 +176,20 @@ impl JobPlanner {
             }
         }
         let point = self.timeline.lock().get_newest_point().clone();
-        let now = match goal {
-            MergeGoal::Background { now } => now,
-            _ => Timestamp::ZERO,
-        };
         let mut summaries: Vec<_> = (0..families.len())
-            .map(|family_id| self.summarize_files(&table, family_id, &point, now))
+            .map(|family_id| self.summarize_files(&table, family_id, &point, goal))
             .collect();
-        if let Some(job) = self.plan_pack_merge(name_prefix, &table, &summaries, goal) {
+        if let Some(job) = self.plan_pack_merge(name_prefix, &table, &summaries, goal, output_limit)
+        {
             return Some(job);
         }
         for (family, summaries) in table.families.iter().zip(&mut summaries) {
             let is_separate = |file: &&TableFile| !file.description.is_packed();
             summaries.truncate(family.files.iter().take_while(is_separate).count());
         }
-        let (family_id, MergeChoice { inputs, action, .. }) =
-            self.choose_merge(&summaries, goal)?;
+        let (family_id, choice) = self.choose_merge(&summaries, goal, output_limit)?;
+        let estimate = choice.estimate_rewrite(&summaries[family_id]);
+        let MergeChoice { inputs, action, .. } = choice;
 
         let files = &table.families[family_id].files[inputs.clone()];
         let resources = files
@@ -194,7 +197,8 @@ impl JobPlanner {
             .map(|file| file.description.file.name.clone())
             .collect();
         let kind = JobKind::for_action(action, family_id, inputs);
-        self.create_job(name_prefix, table, kind, resources)
+        let job = self.create_job(name_prefix, table, kind, resources)?;
+        Some(job.with_estimate(estimate))
     }
 
     /// `summaries` holds the files of each family.
@@ -202,16 +206,17 @@ impl JobPlanner {
         &self,
         summaries: &[Vec<FileSummary>],
         goal: MergeGoal,
+        output_limit: OutputLimit,
     ) -> Option<(FamilyId, MergeChoice)> {
         let delay = self.options.base_merge_delay;
         let stored_limits = &self.options.stored_limits;
         let families = summaries.iter().map(Vec::as_slice).enumerate();
         let choices = families.clone().filter_map(|(family_id, files)| {
             let choice = match self.get_index_limits(family_id) {
-                Some(limits) => choose_index_merge(files, limits, delay, goal),
-                None => choose_stored_merge(files, stored_limits, delay, goal),
+                Some(limits) => choose_index_merge(files, limits, delay, goal, output_limit),
+                None => choose_stored_merge(files, stored_limits, delay, goal, output_limit),
             };
-            Some((family_id, choice?))
+            Some((family_id, output_limit.fit_choice(files, choice?)?))
         });
         let may_start = |(family_id, choice): &(FamilyId, MergeChoice)| {
             // The upload of a large index file takes up to a minute, in which flushes would fill a tight disk if the
@@ -221,13 +226,11 @@ impl JobPlanner {
                 .clone()
                 .filter(|&(id, _)| is_index(id) == is_index(*family_id));
             let inputs = &summaries[*family_id][choice.inputs.clone()];
-            !self.exceeds_rewrite_limit(competitors.flat_map(|(_, files)| files), inputs)
+            matches!(goal, MergeGoal::DiskSpace { .. })
+                || !self.exceeds_rewrite_limit(competitors.flat_map(|(_, files)| files), inputs)
         };
         let choice = choices
             .filter(may_start)
-            .filter(|(family_id, choice)| {
-                self.fits_on_disk(&summaries[*family_id][choice.inputs.clone()])
-            })
             .min_by_key(|(_, choice)| choice.urgency);
         if choice.is_some() || !matches!(goal, MergeGoal::Background { .. }) {
             return choice;
@@ -235,23 +238,16 @@ impl JobPlanner {
         let stored_families = families
             .clone()
             .filter(|&(family_id, _)| self.get_index_limits(family_id).is_none());
-        let compaction = choose_record_compaction(&summaries[ROWS_FAMILY], stored_limits);
+        let compaction =
+            choose_record_compaction(&summaries[ROWS_FAMILY], stored_limits, output_limit);
         compaction
             .map(|choice| (ROWS_FAMILY, choice))
             .or_else(|| {
-                choose_reclamation(stored_families, stored_limits, || {
+                choose_reclamation(stored_families, stored_limits, output_limit, || {
                     self.store.get_free_bytes()
                 })
             })
             .filter(may_start)
-    }
-
-    /// Returns false for a merge of base files that would leave flushes too little space. It waits until replaced
-    /// files are deleted, or until the stored families have given up dead bytes.
-    fn fits_on_disk(&self, inputs: &[FileSummary]) -> bool {
-        let output_bytes: u64 = inputs.iter().map(|file| file.live_bytes).sum();
-        inputs.iter().any(|file| file.oldest_write.is_some())
-            || 2 * output_bytes <= self.store.get_free_bytes()
     }
 
     /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
@@ -285,7 +281,7 @@ impl JobPlanner {
         table: &Table,
         family_id: FamilyId,
         point: &CommitPoint,
-        now: Timestamp,
+        goal: MergeGoal,
     ) -> Vec<FileSummary> {
         let family = &table.families[family_id];
         let summarize_file = |(file, fractions): (&TableFile, Fractions)| {
@@ -316,6 +312,18 @@ impl JobPlanner {
                 has_old_quantizer: file.description.quantizer != family.quantizer_file,
                 is_reserved: self.reservations.is_reserved(&file.description.file.name),
             }
+        };
+        let now = match goal {
+            MergeGoal::Background { now } => now,
+            MergeGoal::DiskSpace { .. } => {
+                let files = family.files.iter().map(|file| {
+                    let live =
+                        (file.estimator).estimate_current_fraction(&file.source, family_id, point);
+                    (file, Fractions { live, free: 0.0 })
+                });
+                return files.map(summarize_file).collect();
+            }
+            _ => Timestamp::ZERO,
         };
         self.estimate_files(table, family_id, point, now)
             .map(summarize_file)

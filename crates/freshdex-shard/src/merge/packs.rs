@@ -13,7 +13,7 @@ use super::job::{JobContext, JobKind};
 use super::policy::{
     Action, FileSummary, MergeChoice, choose_index_merge, choose_record_compaction,
 };
-use super::{Job, JobPlanner, MergeGoal};
+use super::{Job, JobPlanner, MergeGoal, OutputLimit, RewriteEstimate};
 use crate::FileReference;
 use crate::manifest::{TableChange, Tier};
 use crate::pack::{PackBuffer, write_buffered_files};
@@ -61,6 +61,7 @@ impl JobPlanner {
         table: &Arc<Table>,
         summaries: &[Vec<FileSummary>],
         goal: MergeGoal,
+        output_limit: OutputLimit,
     ) -> Option<Job> {
         let packs = Some(&table.manifest.packs).filter(|packs| !packs.is_empty())?;
         let pack_summaries: Vec<_> = (packs.iter())
@@ -68,15 +69,27 @@ impl JobPlanner {
             .collect();
         if let Some(last_index) = (packs.iter()).rposition(|pack| precedes_file(table, pack)) {
             let index = (0..=last_index).find(|&index| !pack_summaries[index].is_reserved)?;
-            let (job, resources) = PackJob::new(table, &packs[index..=index], Action::Merge);
-            return self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources);
+            let estimate = RewriteEstimate::from_inputs(&pack_summaries[index..=index]);
+            if !output_limit.has_space_for(estimate.output_bytes) {
+                return None;
+            }
+            // Only a purge keeps as little as the summaries of this goal estimate.
+            let action = match goal {
+                MergeGoal::DiskSpace { .. } => Action::Purge,
+                _ => Action::Merge,
+            };
+            let (job, resources) = PackJob::new(table, &packs[index..=index], action);
+            let job = self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)?;
+            return Some(job.with_estimate(estimate));
         }
 
-        let MergeChoice { inputs, action, .. } =
-            self.choose_pack_merge(table, &pack_summaries, goal)?;
+        let choice = self.choose_pack_merge(table, &pack_summaries, goal, output_limit)?;
+        let estimate = choice.estimate_rewrite(&pack_summaries);
+        let MergeChoice { inputs, action, .. } = choice;
         let (mut job, resources) = PackJob::new(table, &packs[inputs], action);
         job.max_pack_bytes = self.get_max_pack_bytes(table);
-        self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)
+        let job = self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)?;
+        Some(job.with_estimate(estimate))
     }
 
     fn choose_pack_merge(
@@ -84,6 +97,7 @@ impl JobPlanner {
         table: &Table,
         packs: &[FileSummary],
         mut goal: MergeGoal,
+        output_limit: OutputLimit,
     ) -> Option<MergeChoice> {
         let list_separate_files = || {
             table
@@ -93,7 +107,7 @@ impl JobPlanner {
         };
         // A separate run is older than the packs, and has to enter the base before them.
         if list_separate_files().any(|file| file.tier != Tier::Base)
-            && !matches!(goal, MergeGoal::Purge { .. })
+            && !matches!(goal, MergeGoal::Purge { .. } | MergeGoal::DiskSpace { .. })
         {
             goal = MergeGoal::RunsOnly;
         }
@@ -102,17 +116,23 @@ impl JobPlanner {
         limits.max_file_bytes = limits.max_file_bytes.saturating_mul(4);
         let can_drop_records =
             matches!(goal, MergeGoal::Background { .. }) && list_separate_files().next().is_none();
-        let mut choice = choose_index_merge(packs, &limits, self.options.base_merge_delay, goal)
-            .or_else(|| {
-                choose_record_compaction(packs, &self.options.stored_limits)
-                    .filter(|_| can_drop_records)
-            })?;
+        let mut choice = choose_index_merge(
+            packs,
+            &limits,
+            self.options.base_merge_delay,
+            goal,
+            output_limit,
+        )
+        .or_else(|| {
+            choose_record_compaction(packs, &self.options.stored_limits, output_limit)
+                .filter(|_| can_drop_records)
+        })?;
         if choice.action == Action::Purge {
             choice.inputs.end = choice.inputs.start + 1;
         } else if packs[choice.inputs.start].oldest_write.is_none() {
             choice.action = Action::MergeIntoBase;
         }
-        Some(choice)
+        output_limit.fit_choice(packs, choice)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Deleted rows and replaced values leave the store of an idle index, and the other rows do not change.
 
+mod disk_space;
+
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
 use freshdex_core::ErrorKind;

@@ -18,6 +18,7 @@ use super::copies::FileCopies;
 use super::deletion::DeletionQueue;
 use super::mapping::{FileMapping, FileMappings};
 use super::memory::{MemoryUsage, start_page_cache};
+use super::memory_disk::MemoryDisk;
 use super::pages::Population;
 use super::read_errors::{MappingKind, ReadErrorGuard};
 
@@ -45,6 +46,10 @@ pub trait Cache: Send + Sync + 'static {
     ) -> io::Result<()>;
     /// Returns how many more bytes fit.
     fn get_free_bytes(&self) -> u64;
+    /// Returns how many more bytes the open replicas can write. It differs from the free bytes only in a simulation.
+    fn get_writable_bytes(&self) -> u64 {
+        self.get_free_bytes()
+    }
     /// Returns how often creating or writing a table file has failed.
     fn count_write_errors(&self) -> u64;
     /// Returns `None` if the files are not mapped.
@@ -101,10 +106,10 @@ pub trait CacheDirectory: FileStore {
 }
 
 #[derive(Clone, Default)]
-struct ErrorCounter(Arc<AtomicU64>);
+pub(super) struct ErrorCounter(Arc<AtomicU64>);
 
 impl ErrorCounter {
-    fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
+    pub(super) fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|_| _ = self.0.fetch_add(1, Relaxed))
     }
 }
@@ -502,13 +507,23 @@ impl Drop for DiskFileWriter {
 pub struct MemoryCache {
     directories: Mutex<BTreeMap<String, Arc<MemoryFileStore>>>,
     words: Mutex<BTreeMap<String, Arc<[AtomicU64; 4]>>>,
-    /// Reports no free space. Writes still succeed.
+    /// Reports no free space, so the node opens no further replica. The writes of the open ones still succeed.
     pub is_full: AtomicBool,
+    disk: Arc<MemoryDisk>,
     is_failing: Arc<AtomicBool>,
     errors: ErrorCounter,
 }
 
 impl MemoryCache {
+    /// Makes writes fail beyond `capacity_bytes`. A removed file keeps its space while it is open.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.disk.set_capacity(capacity_bytes);
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.disk.get_used_bytes()
+    }
+
     /// Makes the creation of files fail, or succeed again.
     pub fn set_failing(&self, is_failing: bool) {
         self.is_failing.store(is_failing, Relaxed);
@@ -533,6 +548,7 @@ impl Cache for MemoryCache {
         let mut directories = self.directories.lock();
         Ok(Arc::new(MemoryDirectory {
             files: directories.entry(name.to_owned()).or_default().clone(),
+            disk: self.disk.clone(),
             is_failing: self.is_failing.clone(),
             errors: self.errors.clone(),
         }))
@@ -568,13 +584,18 @@ impl Cache for MemoryCache {
         if self.is_full.load(Relaxed) {
             0
         } else {
-            u64::MAX
+            self.disk.get_free_bytes()
         }
+    }
+
+    fn get_writable_bytes(&self) -> u64 {
+        self.disk.get_free_bytes()
     }
 }
 
 struct MemoryDirectory {
     files: Arc<MemoryFileStore>,
+    disk: Arc<MemoryDisk>,
     is_failing: Arc<AtomicBool>,
     errors: ErrorCounter,
 }
@@ -586,7 +607,9 @@ impl FileStore for MemoryDirectory {
                 .errors
                 .record_result(Err(io::ErrorKind::StorageFull.into()));
         }
-        self.files.create_file(name)
+        Ok(self
+            .disk
+            .create_file(self.files.clone(), name, self.errors.clone()))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {

@@ -19,10 +19,13 @@ use tokio::sync::Semaphore;
 
 use super::cache::CacheDirectory;
 use super::lineage::FileLocations;
+use super::metered_directory::MeteredDirectory;
+use super::opening::LoadPurpose;
 use crate::catalog::ShardKey;
 use crate::flow::throttle::{Direction, SHARES_PER_CHUNK, TransferLimit, count_shares};
 use crate::metrics::Counter;
 use crate::replica::ReplicaHost;
+use crate::replica::disk_budget::{SpacePurpose, SpaceReservation};
 
 /// Part of the stored format.
 pub(super) const CHUNK_BYTES: usize = 8 << 20;
@@ -33,6 +36,8 @@ const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
 /// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
 const CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(super) struct ShardFiles {
@@ -236,25 +241,81 @@ impl ShardFiles {
             .await
     }
 
-    /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
-    /// A download that filled the cache would stop the flushes of the node's other shards.
+    /// Returns a copy whose new files take the space of `reservation`, which ends with that copy.
+    pub(super) fn with_reservation(&self, reservation: Arc<SpaceReservation>) -> Self {
+        Self {
+            cache: Arc::new(MeteredDirectory::on_disk(self.cache.clone(), reservation)),
+            ..self.clone()
+        }
+    }
+
+    fn count_missing_bytes(&self, files: &[FileReference]) -> u64 {
+        let cached_names = BTreeSet::from_iter(self.cache.list_cached_files());
+        let missing_files = (files.iter()).filter(|file| !cached_names.contains(&file.name));
+        missing_files.map(|file| file.size_bytes).sum()
+    }
+
+    /// Returns a copy with the space for the missing ones of `files`. Waits up to `timeout` for replaced files to free it.
+    pub(super) async fn reserve_download(
+        &self,
+        host: &ReplicaHost,
+        files: &[FileReference],
+        timeout: Duration,
+    ) -> Result<Self> {
+        let missing_bytes = self.count_missing_bytes(files);
+        self.reserve_bytes(host, missing_bytes, timeout).await
+    }
+
+    async fn reserve_bytes(
+        &self,
+        host: &ReplicaHost,
+        size_bytes: u64,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let deadline = self.runtime.get_time() + timeout;
+        loop {
+            let reservation = (host.disk_budget).reserve_space(SpacePurpose::Download, size_bytes);
+            match &reservation.refusal {
+                None => return Ok(self.with_reservation(reservation)),
+                Some(refusal) if self.runtime.get_time() >= deadline => {
+                    return Err(Error::internal(format!(
+                        "cannot download the shard's files: {refusal}"
+                    )));
+                }
+                Some(_) => self.runtime.sleep(SPACE_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Like [`Self::reserve_download`], for a replica that opens. Frees this shard's part of the cache if it fails.
+    ///
+    /// A replica needs an eighth more than it downloads, because a full cache stops the writes to the node's other
+    /// shards. A takeover does not, because only an owner can free the space of a shard that has filled a cache.
     pub(super) async fn check_cache_space(
         &self,
         host: &ReplicaHost,
         files: &[FileReference],
-    ) -> Result<()> {
-        let cached_names = self.cache.list_cached_files();
-        let missing_files = files
-            .iter()
-            .filter(|file| !cached_names.contains(&file.name));
-        let required_bytes = missing_files.map(|file| file.size_bytes).sum::<u64>() * 9 / 8;
+        purpose: LoadPurpose,
+    ) -> Result<Self> {
+        let missing_bytes = self.count_missing_bytes(files);
+        let required_bytes = match purpose {
+            LoadPurpose::Takeover => missing_bytes,
+            LoadPurpose::Preload | LoadPurpose::Standby => missing_bytes * 9 / 8,
+        };
+        // The table that this replica has just closed is freed in the background.
+        let timeout = host.disk_budget.get_release_timeout();
+        let result = self.reserve_bytes(host, required_bytes, timeout).await;
         let free_bytes = host.cache.get_free_bytes();
-        if required_bytes <= free_bytes {
-            return Ok(());
+        if let Ok(reserved_files) = result
+            && required_bytes <= free_bytes
+        {
+            return Ok(reserved_files);
         }
-        self.remove_cached_files(cached_names).await;
+        let available_bytes = free_bytes.min(host.disk_budget.get_usage().get_unreserved_bytes());
+        self.remove_cached_files(self.cache.list_cached_files())
+            .await;
         Err(Error::internal(format!(
-            "the cache directory has {free_bytes} free bytes, and the shard needs {required_bytes}"
+            "the cache directory has {available_bytes} free bytes, and the shard needs {required_bytes}"
         )))
     }
 

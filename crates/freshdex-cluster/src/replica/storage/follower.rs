@@ -11,16 +11,16 @@ use super::ReplicaStorage;
 use super::checkpoint::Checkpoint;
 use super::manifest::Manifest;
 use crate::flow::throttle::TransferLimit;
-use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
+use crate::replica::{EventSender, ReplicaEvent};
 
 pub(crate) async fn follow_manifests(events: EventSender, storage: Arc<ReplicaStorage>) {
     let adopt_next = || async {
         let newest = storage.read_stored_manifest().await?;
         let Some(checkpoint) = storage.choose_checkpoint(&newest) else {
-            return storage.adopt_newest(&events.host, newest).await;
+            return storage.adopt_newest(&events, newest).await;
         };
         // The standby reads no further until it has installed the checkpoint, and nobody repairs a checkpoint's objects.
-        if let Err(error) = storage.adopt_checkpoint(&events.host, checkpoint).await
+        if let Err(error) = storage.adopt_checkpoint(&events, checkpoint).await
             && (storage.read_stored_manifest().await?.checkpoints).contains(&checkpoint)
         {
             events.send_event(ReplicaEvent::CatchUpFailed(error.clone()));
@@ -52,19 +52,24 @@ impl ReplicaStorage {
 
     async fn adopt_checkpoint(
         self: &Arc<Self>,
-        host: &ReplicaHost,
+        events: &EventSender,
         checkpoint: Checkpoint,
     ) -> Result<()> {
+        let host = &events.host;
         let manifest = checkpoint
             .read_manifest(&host.transfer_store, self.key)
             .await?;
         let limit = TransferLimit::for_recovery(&host.transfer_throttle);
-        self.adopt_manifest(host, manifest, limit).await
+        self.adopt_manifest(events, manifest, limit).await
     }
 
-    async fn adopt_newest(self: &Arc<Self>, host: &ReplicaHost, manifest: Manifest) -> Result<()> {
-        let limit = TransferLimit::for_background(&host.transfer_throttle);
-        let result = self.adopt_manifest(host, manifest.clone(), limit).await;
+    async fn adopt_newest(
+        self: &Arc<Self>,
+        events: &EventSender,
+        manifest: Manifest,
+    ) -> Result<()> {
+        let limit = TransferLimit::for_background(&events.host.transfer_throttle);
+        let result = self.adopt_manifest(events, manifest.clone(), limit).await;
         if let Err(error) = &result
             && error.kind == ErrorKind::Unavailable
             && self.lacks_only_replaced_files(&manifest).await?

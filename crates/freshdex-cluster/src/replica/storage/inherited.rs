@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::ReplicaStorage;
 use super::files::ShardFiles;
 use super::manifest::Manifest;
+use super::opening::LoadPurpose;
 use crate::catalog::ShardKey;
 use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
@@ -90,6 +91,7 @@ impl ShardFiles {
         &self,
         host: &ReplicaHost,
         files: &[FileReference],
+        purpose: LoadPurpose,
         limit: &TransferLimit,
     ) -> Result<Vec<FileReference>> {
         let key = self.locations.key;
@@ -117,12 +119,14 @@ impl ShardFiles {
             let missing_files = self
                 .verify_cached_files(missing_files, &mut verified_files)
                 .await;
-            self.check_cache_space(host, &missing_files).await?;
+            let reserved_files = self
+                .check_cache_space(host, &missing_files, purpose)
+                .await?;
             // Before the download, because a change of the replica's role cancels it.
             sources.extend(missing_files.iter().map(|file| (file.name.clone(), key)));
             // The caller fetches the other files, and then handles those that are gone.
             let add_file = |file: &FileReference| verified_files.push(file.clone());
-            _ = self
+            _ = reserved_files
                 .fetch_each_file(host, missing_files, limit, add_file)
                 .await;
         }
@@ -184,7 +188,14 @@ impl RewriteWindow {
         name_prefix: &str,
     ) -> Option<Job> {
         let (file, job) = storage.shard.plan_inherited_rewrite(name_prefix)?;
-        if file.size_bytes > host.cache.get_free_bytes() {
+        // An oversized job starts and fails, which reports it.
+        let (usage, output_bytes) = (
+            host.disk_budget.get_usage(),
+            job.get_estimate().output_bytes,
+        );
+        if !usage.get_output_limit().has_space_for(output_bytes)
+            && !usage.is_oversized(output_bytes)
+        {
             return None;
         }
         let mut files = self.0.lock();
@@ -196,6 +207,8 @@ impl RewriteWindow {
     /// Returns when the coordinator has deleted enough of the files.
     pub(super) async fn wait_for_space(&self, host: &ReplicaHost, storage: &ReplicaStorage) {
         let max_bytes = host.config.shard_options.max_concurrent_rewrite_bytes;
+        let max_bytes =
+            max_bytes.min(host.disk_budget.get_usage().get_output_limit().free_bytes / 2);
         while let Some((file, start_time)) = self.pop_excess_file(max_bytes) {
             let writer = storage.files.locations.find_writer(&file.name);
             // A retained file stays in the store however far the other shards are.

@@ -3,29 +3,36 @@
 //! Every step has the same order: write the files, upload them, commit the manifest conditionally, install it.
 //! A crash in between leaves only unreferenced files. Queries read memory maps, which outlive any deletion.
 
+mod space_recovery;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::{Error, Result, Timestamp};
-use freshdex_runtime::{Pool, contain_panic};
-use freshdex_shard::{Job, MergeGoal, TableEdit};
+use freshdex_runtime::{Pool, Time, contain_panic};
+use freshdex_shard::{Job, MergeGoal, OutputLimit, TableEdit};
 use freshdex_wal::{Epoch, Versioned};
 use parking_lot::Mutex;
 
-use super::ReplicaStorage;
+pub(crate) use self::space_recovery::DiskShortage;
+use self::space_recovery::RecoveryState;
 use super::checkpoint::{CheckpointWriter, Retention};
 use super::collection::{
     JobNumbers, collect_directory_marker, collect_garbage_forever, confirm_seals,
 };
 use super::inherited::RewriteWindow;
+use super::job_failures::{JobType, MIN_RETRY_DELAY};
 use super::manifest::Manifest;
+use super::{ReplicaStorage, list_unused_names};
 use crate::flow::throttle::TransferLimit;
 use crate::metrics::Counter;
+use crate::replica::disk_budget::{SpacePurpose, SpaceReservation};
 use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A search for dead bytes that finds none is repeated after this time, because it samples every file.
+const SPACE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 const CONCURRENT_MERGES: usize = 3;
 
 pub(super) async fn wait_until(host: &ReplicaHost, mut condition: impl FnMut() -> bool) {
@@ -42,9 +49,11 @@ pub(crate) async fn maintain_storage(
 ) {
     let host = &events.host;
     storage.signals.lock().flush_meter = Default::default();
+    storage.signals.lock().job_failures = Default::default();
+    storage.signals.lock().disk_shortage = None;
     let adopt_claimed = || {
         let limit = TransferLimit::for_background(&host.transfer_throttle);
-        storage.adopt_manifest(host, claimed.value.clone(), limit)
+        storage.adopt_manifest(&events, claimed.value.clone(), limit)
     };
     events.retry_operation(adopt_claimed).await;
     let epoch_ends = claimed.value.epoch_ends.clone();
@@ -57,26 +66,15 @@ pub(crate) async fn maintain_storage(
         committed: tokio::sync::Mutex::new(claimed),
         checkpoint_writer: Default::default(),
         jobs: Mutex::default(),
+        next_space_search_time: Mutex::default(),
         planner_locks: Default::default(),
         upload_limits: std::array::from_fn(|_| {
             TransferLimit::for_background(&host.transfer_throttle)
         }),
     };
-    let kinds = [JobKind::Flush]
-        .into_iter()
-        .chain([JobKind::Merge; CONCURRENT_MERGES])
-        .chain(
-            storage
-                .get_manifest()
-                .table
-                .has_inherited_files()
-                .then_some(JobKind::InheritedRewrite),
-        );
-    let workers =
-        futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));
     tokio::select! {
         biased;
-        (event, ..) = workers => events.send_event(event),
+        event = maintainer.run_workers() => events.send_event(event),
         event = maintainer.release_checkpoints_forever() => events.send_event(event),
         never = collect_garbage_forever(&events, &storage, &maintainer.jobs, &epoch_ends) => match never {},
         never = confirm_seals(host, &storage, &epoch_ends) => match never {},
@@ -90,6 +88,20 @@ enum JobKind {
     Flush,
     Merge,
     InheritedRewrite,
+}
+
+/// Where a job has written its files, besides the store.
+#[derive(Clone, Copy, PartialEq)]
+enum OutputLocation {
+    Cache,
+    Memory,
+}
+
+struct PlannedJob {
+    number: u64,
+    job_type: JobType,
+    job: Job,
+    reservation: Arc<SpaceReservation>,
 }
 
 enum JobError {
@@ -114,6 +126,7 @@ struct Maintainer<'a> {
     committed: tokio::sync::Mutex<Versioned<Manifest>>,
     checkpoint_writer: tokio::sync::Mutex<CheckpointWriter>,
     jobs: Mutex<JobNumbers>,
+    next_space_search_time: Mutex<Time>,
     /// Per [`JobKind`], held by the one idle worker that looks for a job.
     planner_locks: [tokio::sync::Mutex<()>; 3],
     /// Per [`JobKind`], so that a flush never waits behind merges.
@@ -122,6 +135,36 @@ struct Maintainer<'a> {
 
 impl Maintainer<'_> {
     /// Returns the event that ends the owner's epoch.
+    async fn run_workers(&self) -> ReplicaEvent {
+        let mut recovery_state = RecoveryState::default();
+        loop {
+            let has_inherited_files = self.storage.get_manifest().table.has_inherited_files();
+            let kinds = [JobKind::Flush]
+                .into_iter()
+                .chain([JobKind::Merge; CONCURRENT_MERGES])
+                .chain(has_inherited_files.then_some(JobKind::InheritedRewrite));
+            let workers =
+                futures::future::select_all(kinds.map(|kind| Box::pin(self.run_jobs(kind))));
+            let exhaustion = async {
+                self.wait_for_exhaustion(&mut recovery_state).await;
+                // No worker is cancelled during a commit.
+                drop(self.committed.lock().await);
+            };
+            tokio::select! {
+                biased;
+                (event, ..) = workers => return event,
+                () = exhaustion => {}
+            }
+            self.jobs.lock().running.clear();
+            let now = self.host.runtime.get_time();
+            (self.storage.signals.lock().job_failures).record_cancellation(now);
+            if let Some(event) = self.recover_space(&mut recovery_state).await {
+                return event;
+            }
+        }
+    }
+
+    /// Returns the event that ends the owner's epoch.
     async fn run_jobs(&self, kind: JobKind) -> ReplicaEvent {
         loop {
             if kind == JobKind::InheritedRewrite {
@@ -129,7 +172,15 @@ impl Maintainer<'_> {
                     .wait_for_space(self.host, self.storage)
                     .await;
             }
-            let (job_number, job) = self.wait_for_job(kind).await;
+            let PlannedJob {
+                number: job_number,
+                job_type,
+                job,
+                reservation,
+            } = self.wait_for_job(kind).await;
+            // A merge keeps its reservation until it has replaced its inputs.
+            let files = self.storage.files.with_reservation(reservation);
+            let job = job.with_store(files.cache.clone());
             let _running_job = match kind {
                 JobKind::Flush => self.host.metrics.running_flushes.track_job(),
                 _ => self.host.metrics.running_merges.track_job(),
@@ -138,18 +189,26 @@ impl Maintainer<'_> {
                 biased;
                 result = self.prepare_edit(kind, job) => result,
                 // Its upload would delay the last flush.
-                () = wait_until(self.host, || self.is_closed()), if kind != JobKind::Flush => continue,
+                () = wait_until(self.host, || self.is_closed()), if kind != JobKind::Flush => {
+                    (self.storage.signals.lock().job_failures).remove_failure(job_type);
+                    continue;
+                }
             };
             match result {
                 Ok(edit) => {
-                    if let Err(event) = self.commit_edit(kind, &edit).await {
+                    if let Err(event) = self.commit_edit(kind, &[edit], OutputLocation::Cache).await
+                    {
                         return event;
                     }
+                    (self.storage.signals.lock().job_failures).remove_failure(job_type);
                 }
                 Err(JobError::CorruptInput(error)) => return ReplicaEvent::CacheCorrupt(error),
                 Err(JobError::Failed(error)) => {
                     tracing::error!(shard = ?self.storage.key, ?kind, %error, "background job failed; retrying");
-                    self.host.runtime.sleep(FAILURE_RETRY_DELAY).await;
+                    let now = self.host.runtime.get_time();
+                    (self.storage.signals.lock().job_failures).record_failure(job_type, now, error);
+                    drop(files);
+                    self.host.runtime.sleep(MIN_RETRY_DELAY).await;
                 }
             }
             self.jobs.lock().running.remove(&job_number);
@@ -174,7 +233,7 @@ impl Maintainer<'_> {
         self.storage.signals.lock().purge_through > purged_through
     }
 
-    async fn wait_for_job(&self, kind: JobKind) -> (u64, Job) {
+    async fn wait_for_job(&self, kind: JobKind) -> PlannedJob {
         if let Some(planned) = self.plan_job(kind) {
             return planned;
         }
@@ -187,13 +246,33 @@ impl Maintainer<'_> {
         }
     }
 
-    fn plan_job(&self, kind: JobKind) -> Option<(u64, Job)> {
+    /// Passes the name prefix of the next job number to `plan_job`, and marks the resulting job as running.
+    fn number_job(&self, plan_job: impl FnOnce(&str) -> Option<Job>) -> Option<(u64, Job)> {
         let mut jobs = self.jobs.lock();
         let job_number = jobs.next;
-        let shard = &self.storage.shard;
-        let prefix = format!("{}-{job_number}-", self.file_epoch);
-        let job = match kind {
-            JobKind::Flush => shard.plan_flush(&prefix),
+        let job = plan_job(&format!("{}-{job_number}-", self.file_epoch))?;
+        jobs.next += 1;
+        jobs.running.insert(job_number);
+        Some((job_number, job))
+    }
+
+    fn plan_job(&self, kind: JobKind) -> Option<PlannedJob> {
+        let (job_types, purpose): (&[_], _) = match kind {
+            JobKind::Flush => (&[JobType::Flush], SpacePurpose::Flush),
+            JobKind::Merge => (
+                &[JobType::SpaceReclamation, JobType::Merge, JobType::Purge],
+                SpacePurpose::Merge,
+            ),
+            JobKind::InheritedRewrite => (&[JobType::InheritedRewrite], SpacePurpose::Merge),
+        };
+        let now = self.host.runtime.get_time();
+        let may_start = |job_type: &JobType| {
+            (self.storage.signals.lock().job_failures).may_start(*job_type, now)
+        };
+        let job_types = Vec::from_iter(job_types.iter().copied().filter(may_start));
+        let mut job_type = *job_types.first()?;
+        let planned = self.number_job(|prefix| match kind {
+            JobKind::Flush => self.storage.shard.plan_flush(prefix),
             _ if self.is_closed() => None,
             JobKind::InheritedRewrite
                 if self.are_large_merges_deferred() && !self.is_purge_forced() =>
@@ -202,17 +281,69 @@ impl Maintainer<'_> {
             }
             JobKind::InheritedRewrite => {
                 self.rewrite_window
-                    .plan_rewrite(self.host, self.storage, &prefix)
+                    .plan_rewrite(self.host, self.storage, prefix)
             }
-            JobKind::Merge => self
-                .list_merge_goals()
-                .into_iter()
-                .flatten()
-                .find_map(|goal| shard.plan_merge(&prefix, goal)),
-        }?;
-        jobs.next += 1;
-        jobs.running.insert(job_number);
-        Some((job_number, job))
+            JobKind::Merge => {
+                let job;
+                (job_type, job) = self.plan_merge(prefix, &job_types)?;
+                Some(job)
+            }
+        });
+        let job_failures = &mut self.storage.signals.lock().job_failures;
+        let Some((number, job)) = planned else {
+            (job_types.into_iter()).for_each(|job_type| job_failures.remove_failure(job_type));
+            return None;
+        };
+        job_failures.record_start(job_type);
+        Some(PlannedJob {
+            number,
+            job_type,
+            reservation: (self.host.disk_budget)
+                .reserve_space(purpose, job.get_estimate().output_bytes),
+            job,
+        })
+    }
+
+    /// Returns the most urgent job among `job_types` that fits, or else a purge that does not.
+    fn plan_merge(&self, prefix: &str, job_types: &[JobType]) -> Option<(JobType, Job)> {
+        let (usage, now) = (
+            self.host.disk_budget.get_usage(),
+            self.host.runtime.get_time(),
+        );
+        let plan_for_goal = |goal: MergeGoal, limit: OutputLimit| {
+            let job_type = match goal {
+                MergeGoal::DiskSpace { .. } => JobType::SpaceReclamation,
+                MergeGoal::Purge { .. } => JobType::Purge,
+                _ => JobType::Merge,
+            };
+            let plan_job = || self.storage.shard.plan_limited_merge(prefix, goal, limit);
+            Some((job_type, job_types.contains(&job_type).then(plan_job)??))
+        };
+        let limit = usage.get_output_limit();
+        if let Some(min_dead_fraction) = usage.find_min_dead_fraction()
+            && !self.host.endpoint.state.load().merges_paused
+            && now >= *self.next_space_search_time.lock()
+        {
+            match plan_for_goal(MergeGoal::DiskSpace { min_dead_fraction }, limit) {
+                None => *self.next_space_search_time.lock() = now + SPACE_SEARCH_INTERVAL,
+                planned => return planned,
+            }
+        }
+        let mut goals = self.list_merge_goals().into_iter().flatten();
+        let planned = goals.clone().find_map(|goal| plan_for_goal(goal, limit));
+        // A purge of one file without dead entries needs no space. Any other fails at once, which reports it.
+        let single_file_limit = OutputLimit {
+            max_file_bytes: 0,
+            ..OutputLimit::UNLIMITED
+        };
+        planned.or_else(|| {
+            let is_purge = |goal: &MergeGoal| matches!(goal, MergeGoal::Purge { .. });
+            goals
+                .by_ref()
+                .filter(is_purge)
+                .filter_map(|goal| plan_for_goal(goal, single_file_limit))
+                .find(|(_, job)| usage.is_oversized(job.get_estimate().output_bytes))
+        })
     }
 
     /// Returns the goals in order of urgency. `_forcemerge` works while merges are paused too.
@@ -315,7 +446,12 @@ impl Maintainer<'_> {
         .await;
     }
 
-    async fn commit_edit(&self, kind: JobKind, edit: &TableEdit) -> Result<(), ReplicaEvent> {
+    async fn commit_edit(
+        &self,
+        kind: JobKind,
+        edits: &[TableEdit],
+        location: OutputLocation,
+    ) -> Result<(), ReplicaEvent> {
         let host = self.host;
         let storage = self.storage;
         let mut committed = self.committed.lock().await;
@@ -325,7 +461,9 @@ impl Maintainer<'_> {
         }
         let mut value = committed.value.clone();
         value.revision += 1;
-        value.table = value.table.apply_edit(edit).map_err(ReplicaEvent::Failed)?;
+        for edit in edits {
+            value.table = value.table.apply_edit(edit).map_err(ReplicaEvent::Failed)?;
+        }
         let flushed_timestamp = value.table.get_flushed_timestamp();
         let final_freeze = storage.signals.lock().final_freeze;
         value.is_terminal = final_freeze.is_some_and(|timestamp| flushed_timestamp >= timestamp);
@@ -340,7 +478,23 @@ impl Maintainer<'_> {
             })
             .await;
         }
-        self.commit_manifest(&mut committed, value).await?;
+        let previous = storage.get_manifest();
+        self.commit_manifest(&mut committed, value, location)
+            .await?;
+        if kind != JobKind::Flush {
+            host.disk_budget.record_merge_commit();
+            // Garbage collection would remove the inputs seconds later.
+            if host
+                .disk_budget
+                .get_usage()
+                .find_min_dead_fraction()
+                .is_some()
+            {
+                let names = previous.table.list_files().map(|file| file.name.clone());
+                let unused_names = list_unused_names(names.collect(), &committed.value);
+                storage.files.remove_cached_files(unused_names).await;
+            }
+        }
         host.metrics.add_count(
             if kind == JobKind::Flush {
                 Counter::Flushes
@@ -349,8 +503,9 @@ impl Maintainer<'_> {
             },
             1,
         );
+        let base_merge_count = edits.iter().filter(|edit| edit.is_base_merge()).count();
         host.metrics
-            .add_count(Counter::BaseMerges, u64::from(edit.is_base_merge()));
+            .add_count(Counter::BaseMerges, base_merge_count as u64);
         Ok(())
     }
 
@@ -359,6 +514,7 @@ impl Maintainer<'_> {
         &self,
         committed: &mut Versioned<Manifest>,
         mut value: Manifest,
+        location: OutputLocation,
     ) -> Result<(), ReplicaEvent> {
         let (host, storage) = (self.host, self.storage);
         let retention = self.get_retention(&committed.value);
@@ -377,6 +533,11 @@ impl Maintainer<'_> {
         let replace_manifest = || storage.manifest_object.replace_manifest(committed, &value);
         let replaced = self.events.retry_operation(replace_manifest).await;
         *committed = replaced.ok_or(ReplicaEvent::Fenced)?;
+        if location == OutputLocation::Memory {
+            let error =
+                Error::internal("the shard is opened again, to free space in the cache directory");
+            return Err(ReplicaEvent::CacheCorrupt(error));
+        }
         storage
             .install_manifest(host, value)
             .await
@@ -427,7 +588,10 @@ impl Maintainer<'_> {
             if has_unused_checkpoint(&committed.value) {
                 let mut value = committed.value.clone();
                 value.revision += 1;
-                if let Err(event) = self.commit_manifest(&mut committed, value).await {
+                if let Err(event) = self
+                    .commit_manifest(&mut committed, value, OutputLocation::Cache)
+                    .await
+                {
                     return event;
                 }
             }

@@ -11,12 +11,15 @@ pub(crate) mod files;
 pub(super) mod follower;
 pub(crate) mod history;
 mod inherited;
+pub(super) mod job_failures;
 mod lineage;
 pub(crate) mod live_objects;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod mapping;
 pub(crate) mod memory;
+mod memory_disk;
+mod metered_directory;
 pub(super) mod opening;
 pub(crate) mod pages;
 pub(super) mod position_marker;
@@ -34,23 +37,27 @@ pub(crate) mod shared_log_roots;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::{AllocationAccount, Pool, Time};
-use freshdex_shard::{PreloadedShard, Shard, ShardWriter, Snapshot};
+use freshdex_shard::{PreloadedShard, Shard, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::checkpoint::Checkpoint;
 use self::files::ShardFiles;
+use self::job_failures::JobFailures;
 use self::live_objects::LiveObjectMarker;
+use self::maintenance::DiskShortage;
 use self::manifest::{Manifest, ManifestObject};
 use self::position_marker::PositionMarker;
-use super::ReplicaHost;
+use super::disk_budget::FILE_RELEASE_TIMEOUT;
 use super::flush_comparison::FlushMeter;
 use super::quarantine::ApplyMarker;
+use super::{EventSender, ReplicaEvent, ReplicaHost};
 use crate::catalog::ShardKey;
 use crate::commit::CommittedBatch;
 use crate::flow::throttle::TransferLimit;
@@ -113,6 +120,8 @@ pub(crate) struct Signals {
     /// The owner's next manifest names it.
     pub log_pool: Option<freshdex_wal::PoolId>,
     pub(super) flush_meter: FlushMeter,
+    pub job_failures: JobFailures,
+    pub disk_shortage: Option<DiskShortage>,
     announced_revision: u64,
     /// Cached files that a coming manifest may name, with the time until which they are kept for it.
     prefetched_files: BTreeMap<String, Time>,
@@ -265,13 +274,36 @@ impl ReplicaStorage {
         self.signals.lock().announced_revision > self.get_manifest().revision
     }
 
+    /// Returns why the owner refuses writes for lack of disk space, and which of its jobs keep failing.
+    pub(crate) fn describe_blocked_maintenance(&self) -> Option<String> {
+        const MIN_FAILURE_DURATION: Duration = Duration::from_secs(3);
+        let signals = self.signals.lock();
+        let shortage = (signals.disk_shortage.iter()).map(|shortage| shortage.description.clone());
+        let failures = signals.job_failures.list_failures(MIN_FAILURE_DURATION);
+        (shortage.chain(failures.map(|(_, description)| description)))
+            .reduce(|first, second| format!("{first}; {second}"))
+    }
+
+    /// Returns whether the owner refuses writes for lack of disk space, and cannot free any.
+    pub(crate) fn has_permanent_disk_shortage(&self) -> bool {
+        (self.signals.lock().disk_shortage.as_ref()).is_some_and(|shortage| shortage.is_permanent)
+    }
+
+    /// Returns whether the files of `manifest` fit once this replica has deleted all others.
+    fn fits_after_reopening(&self, host: &ReplicaHost, manifest: &Manifest) -> bool {
+        let free_bytes = host.disk_budget.get_usage().get_unreserved_bytes();
+        sum_file_bytes(&manifest.table)
+            <= free_bytes.saturating_add(sum_file_bytes(&self.get_manifest().table))
+    }
+
     /// Installs a manifest that another node has committed.
     async fn adopt_manifest(
         self: &Arc<Self>,
-        host: &ReplicaHost,
+        events: &EventSender,
         manifest: Manifest,
         limit: TransferLimit,
     ) -> Result<()> {
+        let host = &events.host;
         let installed = self.get_manifest();
         let expected_revision = self
             .signals
@@ -283,18 +315,18 @@ impl ReplicaStorage {
         let is_new = |file: &&freshdex_shard::FileReference| {
             !installed.table.list_files().any(|known| known == *file)
         };
-        self.files
-            .fetch_files(
-                host,
-                manifest
-                    .table
-                    .list_files()
-                    .filter(is_new)
-                    .cloned()
-                    .collect(),
-                &limit,
-            )
-            .await?;
+        let new_files = Vec::from_iter(manifest.table.list_files().filter(is_new).cloned());
+        let reservation = (self.files).reserve_download(host, &new_files, FILE_RELEASE_TIMEOUT);
+        let files = reservation.await.inspect_err(|error| {
+            // A standby that does not fit at all gives up its files, and is replaced. An owner keeps answering reads.
+            if host.endpoint.state.load().find_owner(self.key) != Some(host.endpoint.member.id) {
+                events.send_event(ReplicaEvent::CatchUpFailed(error.clone()));
+            } else if self.fits_after_reopening(host, &manifest) {
+                events.send_event(ReplicaEvent::CacheCorrupt(error.clone()));
+            }
+        })?;
+        files.fetch_files(host, new_files, &limit).await?;
+        drop(files);
         self.install_manifest(host, manifest).await?;
         let mut unused_names =
             list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest());
@@ -316,6 +348,10 @@ impl ReplicaStorage {
         self.files.remove_cached_files(unused_names).await;
         Ok(())
     }
+}
+
+fn sum_file_bytes(table: &TableManifest) -> u64 {
+    table.list_files().map(|file| file.size_bytes).sum()
 }
 
 fn list_unused_names(mut names: Vec<String>, manifest: &Manifest) -> Vec<String> {

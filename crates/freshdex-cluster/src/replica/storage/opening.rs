@@ -176,7 +176,7 @@ impl TableLoader {
         let mut known_files = std::mem::take(&mut self.verified_files);
         known_files.retain(|file| manifest.list_files().any(|named| named == file));
         let verified_files = VerifiedFiles::new(known_files);
-        let fetch = fetch_table(host, files, manifest, &verified_files)
+        let fetch = fetch_table(host, files, manifest, purpose, &verified_files)
             .inspect(|_| verified_files.end_fetch());
         let load = || load_shard(host, index, files, manifest, purpose, &verified_files);
         let first_load = OptionFuture::from(self.shard.is_none().then(load));
@@ -207,6 +207,7 @@ async fn fetch_table(
     host: &ReplicaHost,
     files: &ShardFiles,
     manifest: &TableManifest,
+    purpose: LoadPurpose,
     verified_files: &VerifiedFiles,
 ) -> Result<()> {
     let list_new_files = || -> Vec<_> {
@@ -225,10 +226,10 @@ async fn fetch_table(
     };
     let new_files = list_new_files();
     files.link_inherited_files(host, &new_files).await;
-    let inherited_files = files.download_inherited_files(host, &new_files, &limit);
+    let inherited_files = files.download_inherited_files(host, &new_files, purpose, &limit);
     inherited_files.await?.iter().for_each(add_file);
     let new_files = list_new_files();
-    files.check_cache_space(host, &new_files).await?;
+    let files = files.check_cache_space(host, &new_files, purpose).await?;
     files
         .fetch_each_file(host, new_files, &limit, add_file)
         .await

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Result;
+use freshdex_core::{Error, Result};
 use freshdex_runtime::Executor;
 use freshdex_shard::FileReference;
 use futures::FutureExt;
@@ -16,6 +16,7 @@ use futures::future::join_all;
 use super::ReplicaStorage;
 use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
+use crate::replica::disk_budget::SpacePurpose;
 use crate::replica::requests::PrefetchRequest;
 use crate::rpc::Alternative;
 
@@ -71,6 +72,11 @@ impl ReplicaStorage {
         host: &Arc<ReplicaHost>,
         files: Vec<FileReference>,
     ) -> Result<()> {
+        let size_bytes = files.iter().map(|file| file.size_bytes).sum();
+        let reservation = (host.disk_budget).reserve_space(SpacePurpose::Merge, size_bytes);
+        if let Some(refusal) = &reservation.refusal {
+            return Err(Error::internal(format!("cannot prefetch files: {refusal}")));
+        }
         let task_host = host.clone();
         let (download, result) = async move {
             let set_expiry_time = |time| {
@@ -80,8 +86,7 @@ impl ReplicaStorage {
                     .extend(files.iter().map(|file| (file.name.clone(), time)));
             };
             set_expiry_time(Duration::MAX);
-            let result = self
-                .files
+            let result = (self.files.with_reservation(reservation))
                 .download_during_upload(&files, &self.prefetch_limit)
                 .await;
             set_expiry_time(task_host.runtime.get_time() + RETENTION);

@@ -9,9 +9,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{
-    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, compute_reclaimable_fraction,
+    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, choose_space_reclamation,
+    compute_reclaimable_fraction,
 };
-use crate::{IndexLimits, MergeGoal};
+use crate::{IndexLimits, MergeGoal, OutputLimit};
 
 /// A neighbor joins a rewrite above this multiple of the highest dead fraction.
 const NEIGHBOR_FACTOR: f64 = 0.7;
@@ -25,11 +26,15 @@ pub fn choose_index_merge(
     limits: &IndexLimits,
     base_merge_delay: Duration,
     goal: MergeGoal,
+    output_limit: OutputLimit,
 ) -> Option<MergeChoice> {
-    let list = &FileList::new(files, limits.max_file_bytes);
+    let list = &FileList::new(files, limits.max_file_bytes, output_limit);
     let policy = IndexPolicy { list, limits };
     let now = match goal {
-        MergeGoal::Purge { through } => return choose_purge(files, through),
+        MergeGoal::Purge { through } => return choose_purge(files, through, output_limit),
+        MergeGoal::DiskSpace { min_dead_fraction } => {
+            return choose_space_reclamation(files, min_dead_fraction, output_limit);
+        }
         MergeGoal::RunsOnly => return policy.compact_runs(),
         MergeGoal::Base { through } => return list.merge_runs_into_base(through),
         MergeGoal::Background { now } => now,
@@ -75,7 +80,7 @@ impl IndexPolicy<'_> {
         {
             return Some(MergeChoice::new(urgency, inputs));
         }
-        let is_counted = |file: &FileSummary| file.live_bytes <= self.limits.max_file_bytes / 2;
+        let is_counted = |file: &FileSummary| file.live_bytes <= self.list.max_file_bytes / 2;
         self.list
             .reduce_file_count(tier, max_file_count, is_counted)
     }
@@ -147,7 +152,8 @@ mod tests {
         let goal = MergeGoal::Background {
             now: Timestamp::new(now_micros, 0),
         };
-        choose_index_merge(files, &LIMITS, DELAY, goal).map(|choice| (choice.inputs, choice.action))
+        choose_index_merge(files, &LIMITS, DELAY, goal, OutputLimit::UNLIMITED)
+            .map(|choice| (choice.inputs, choice.action))
     }
 
     #[test]
@@ -205,7 +211,13 @@ mod tests {
             choose_merge(&create_files(100), 0),
             Some((2..5, Action::Merge))
         );
-        let choice = choose_index_merge(&create_files(10), &LIMITS, DELAY, MergeGoal::RunsOnly);
+        let choice = choose_index_merge(
+            &create_files(10),
+            &LIMITS,
+            DELAY,
+            MergeGoal::RunsOnly,
+            OutputLimit::UNLIMITED,
+        );
         assert_eq!(choice.unwrap().inputs, 2..5);
     }
 

@@ -10,6 +10,8 @@ use std::ops::Range;
 
 use freshdex_core::Timestamp;
 
+use crate::{OutputLimit, RewriteEstimate};
+
 pub use index::choose_index_merge;
 pub use stored::{choose_reclamation, choose_record_compaction, choose_stored_merge};
 
@@ -56,6 +58,7 @@ fn compute_reclaimable_fraction<'a>(files: impl Iterator<Item = &'a FileSummary>
 /// The reason for a merge, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
+    DiskSpace { live_permille: u32 },
     BaseMerge { oldest_write: Timestamp },
     TooManyRuns,
     OldQuantizer,
@@ -89,21 +92,70 @@ impl MergeChoice {
             action: Action::Merge,
         }
     }
+
+    pub fn estimate_rewrite(&self, files: &[FileSummary]) -> RewriteEstimate {
+        match self.action {
+            Action::Promote => RewriteEstimate::default(),
+            _ => RewriteEstimate::from_inputs(&files[self.inputs.clone()]),
+        }
+    }
 }
 
-/// Returns the first adjacent `files` that may have entries that were dead at `through`.
-fn choose_purge(files: &[FileSummary], through: Timestamp) -> Option<MergeChoice> {
-    /// A job takes further files up to this size.
-    const MAX_INPUT_BYTES: u64 = 128 << 20;
-    let is_due = |file: &FileSummary| file.purged_through < through && !file.is_reserved;
+/// A purge takes further files up to this size.
+const MAX_PURGE_BYTES: u64 = 128 << 20;
+
+/// Returns the first adjacent `files` that fit, and may have entries that were dead at `through`.
+fn choose_purge(
+    files: &[FileSummary],
+    through: Timestamp,
+    output_limit: OutputLimit,
+) -> Option<MergeChoice> {
+    let is_due = |file: &FileSummary| {
+        file.purged_through < through
+            && !file.is_reserved
+            && output_limit.has_space_for(file.live_bytes)
+    };
     let start = files.iter().position(is_due)?;
+    let max_input_bytes = MAX_PURGE_BYTES.min(output_limit.get_max_combined_bytes());
     let mut input_bytes = 0;
     let inputs = files[start..].iter().take_while(|file| {
         input_bytes += file.get_size_bytes();
-        is_due(file) && input_bytes <= MAX_INPUT_BYTES
+        is_due(file) && input_bytes <= max_input_bytes
     });
     Some(MergeChoice {
         urgency: Urgency::DeadEntries,
+        inputs: start..start + inputs.count().clamp(1, MAX_INPUT_COUNT),
+        action: Action::Purge,
+    })
+}
+
+/// Returns the purge of the file that fits and has the highest dead fraction, and of similar files after it.
+fn choose_space_reclamation(
+    files: &[FileSummary],
+    min_dead_fraction: f64,
+    output_limit: OutputLimit,
+) -> Option<MergeChoice> {
+    const NEIGHBOR_FACTOR: f64 = 0.7;
+    let is_candidate = |file: &FileSummary| {
+        !file.is_reserved
+            && file.dead_bytes > 0
+            && file.get_dead_fraction() >= min_dead_fraction
+            && output_limit.has_space_for(file.live_bytes)
+    };
+    let (live_permille, start) = (files.iter().enumerate())
+        .filter(|(_, file)| is_candidate(file))
+        .map(|(index, file)| (((1.0 - file.get_dead_fraction()) * 1000.0) as u32, index))
+        .min()?;
+    let max_live_bytes = MAX_PURGE_BYTES.min(output_limit.get_max_combined_bytes());
+    let mut live_bytes = 0;
+    let inputs = files[start..].iter().take_while(|file| {
+        live_bytes += file.live_bytes;
+        is_candidate(file)
+            && file.get_dead_fraction() >= files[start].get_dead_fraction() * NEIGHBOR_FACTOR
+            && live_bytes <= max_live_bytes
+    });
+    Some(MergeChoice {
+        urgency: Urgency::DiskSpace { live_permille },
         inputs: start..start + inputs.count().clamp(1, MAX_INPUT_COUNT),
         action: Action::Purge,
     })
@@ -115,16 +167,18 @@ struct FileList<'a> {
     base: Range<usize>,
     runs: Range<usize>,
     max_file_bytes: u64,
+    output_limit: OutputLimit,
 }
 
 impl<'a> FileList<'a> {
-    fn new(files: &'a [FileSummary], max_file_bytes: u64) -> Self {
+    fn new(files: &'a [FileSummary], max_file_bytes: u64, output_limit: OutputLimit) -> Self {
         let base_file_count = files.partition_point(|file| file.oldest_write.is_none());
         Self {
             files,
             base: 0..base_file_count,
             runs: base_file_count..files.len(),
-            max_file_bytes,
+            max_file_bytes: max_file_bytes.min(output_limit.get_max_combined_bytes()),
+            output_limit,
         }
     }
 
@@ -226,6 +280,7 @@ impl<'a> FileList<'a> {
     ) -> Option<(f64, MergeChoice)> {
         let (score, index) = (self.files.iter().enumerate())
             .filter(|(_, file)| file.is_reclaimable() && file.dead_bytes > 0)
+            .filter(|(_, file)| self.output_limit.has_space_for(file.live_bytes))
             .map(|(index, file)| (compute_score(file), index))
             .max_by(|left, right| left.0.total_cmp(&right.0))?;
         let can_join = |index: usize, inputs: Range<usize>| {

@@ -8,10 +8,11 @@ use std::time::Duration;
 use itertools::iproduct;
 
 use super::{
-    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, compute_reclaimable_fraction,
+    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, choose_space_reclamation,
+    compute_reclaimable_fraction,
 };
 use crate::layout::FamilyId;
-use crate::{MergeGoal, StoredLimits};
+use crate::{MergeGoal, OutputLimit, StoredLimits};
 
 /// A neighbor joins a rewrite above this multiple of the highest score.
 const NEIGHBOR_FACTOR: f64 = 0.6;
@@ -23,10 +24,14 @@ pub fn choose_stored_merge(
     limits: &StoredLimits,
     base_merge_delay: Duration,
     goal: MergeGoal,
+    output_limit: OutputLimit,
 ) -> Option<MergeChoice> {
-    let list = FileList::new(files, limits.max_file_bytes);
+    let list = FileList::new(files, limits.max_file_bytes, output_limit);
     let base = match goal {
-        MergeGoal::Purge { through } => return choose_purge(files, through),
+        MergeGoal::Purge { through } => return choose_purge(files, through, output_limit),
+        MergeGoal::DiskSpace { min_dead_fraction } => {
+            return choose_space_reclamation(files, min_dead_fraction, output_limit);
+        }
         MergeGoal::RunsOnly => 0..0,
         MergeGoal::Base { through } => return list.merge_runs_into_base(through),
         MergeGoal::Background { now } => {
@@ -60,7 +65,9 @@ pub fn choose_stored_merge(
 pub fn choose_record_compaction(
     files: &[FileSummary],
     limits: &StoredLimits,
+    output_limit: OutputLimit,
 ) -> Option<MergeChoice> {
+    let max_file_bytes = (limits.max_file_bytes).min(output_limit.get_max_combined_bytes());
     let mut live_bytes = 0;
     let mut free_bytes = 0;
     let mut choice = None;
@@ -73,7 +80,7 @@ pub fn choose_record_compaction(
         free_bytes += file.free_record_bytes;
         if file.free_record_bytes > 0
             && 4 * free_bytes > live_bytes
-            && live_bytes - free_bytes <= limits.max_file_bytes
+            && live_bytes - free_bytes <= max_file_bytes
         {
             choice = Some(MergeChoice::new(Urgency::DeadEntries, 0..index + 1));
         }
@@ -97,6 +104,7 @@ fn compute_reclamation_score(file: &FileSummary) -> f64 {
 pub fn choose_reclamation<'a>(
     families: impl Iterator<Item = (FamilyId, &'a [FileSummary])> + Clone,
     limits: &StoredLimits,
+    output_limit: OutputLimit,
     get_free_disk_bytes: impl FnOnce() -> u64,
 ) -> Option<(FamilyId, MergeChoice)> {
     let dead_fraction = compute_reclaimable_fraction(families.clone().flat_map(|(_, files)| files));
@@ -106,7 +114,7 @@ pub fn choose_reclamation<'a>(
         return None;
     }
     let candidates = families.filter_map(|(family_id, files)| {
-        let list = FileList::new(files, limits.max_file_bytes);
+        let list = FileList::new(files, limits.max_file_bytes, output_limit);
         let (score, choice) =
             list.reclaim_dead_entries(compute_reclamation_score, NEIGHBOR_FACTOR)?;
         Some((score, family_id, choice))
@@ -132,9 +140,12 @@ mod tests {
     };
 
     fn choose_family(families: &[&[FileSummary]], free_disk_bytes: u64) -> Option<FamilyId> {
-        let choice = choose_reclamation(families.iter().copied().enumerate(), &LIMITS, || {
-            free_disk_bytes
-        });
+        let choice = choose_reclamation(
+            families.iter().copied().enumerate(),
+            &LIMITS,
+            OutputLimit::UNLIMITED,
+            || free_disk_bytes,
+        );
         choice.map(|(family_id, _)| family_id)
     }
 
@@ -146,7 +157,14 @@ mod tests {
         let goal = MergeGoal::Background {
             now: Timestamp::ZERO,
         };
-        choose_stored_merge(&files, &LIMITS, Duration::ZERO, goal).map(|choice| choice.inputs)
+        choose_stored_merge(
+            &files,
+            &LIMITS,
+            Duration::ZERO,
+            goal,
+            OutputLimit::UNLIMITED,
+        )
+        .map(|choice| choice.inputs)
     }
 
     #[test]
