@@ -107,8 +107,17 @@ impl Shard {
 
     /// Plans the rewrite of the next file that the shard shares since a split, and returns that file too.
     pub fn plan_inherited_rewrite(&self, name_prefix: &str) -> Option<(FileReference, Job)> {
+        self.plan_limited_inherited_rewrite(name_prefix, OutputLimit::UNLIMITED)
+    }
+
+    /// Like [`Self::plan_inherited_rewrite`], and includes the packs that merges within `limit` leave out.
+    pub fn plan_limited_inherited_rewrite(
+        &self,
+        name_prefix: &str,
+        limit: OutputLimit,
+    ) -> Option<(FileReference, Job)> {
         let (planner, table) = self.get_planner_and_table();
-        planner.plan_inherited_rewrite(name_prefix, table)
+        planner.plan_inherited_rewrite(name_prefix, table, limit.orders_inherited_packs)
     }
 
     /// Returns how long a dead entry may stay in a file. The caller plans [`MergeGoal::Purge`] accordingly.

@@ -17,8 +17,8 @@ use super::progress::ShardProgress;
 use super::store_task::StoreTask;
 use super::takeover_probe::spawn_takeover_probes;
 use crate::catalog::{NodeId, Placement, ShardKey};
-use crate::replica::ReplicaState;
 use crate::replica::store_comparison::OUTLIER_FACTOR;
+use crate::replica::{BLOCKED_MAINTENANCE_PREFIX, ReplicaState};
 use crate::rpc::Context;
 
 /// The second blocked owner in a row keeps the shard for this long, the third for three times as long, and so on.
@@ -279,6 +279,20 @@ impl Coordinator {
             })
     }
 
+    /// Returns whether the owner's maintenance is blocked, and no node has much more cache space than the owner.
+    fn is_disk_shortage_shared(&self, shard: &ShardProgress, placement: &Placement) -> bool {
+        const MIN_GAIN_BYTES: u64 = 16 << 20;
+        let get_free_bytes = |node_id| self.membership.get_free_cache_bytes(node_id);
+        (shard.warning.as_ref())
+            .is_some_and(|warning| warning.starts_with(BLOCKED_MAINTENANCE_PREFIX))
+            && placement.owner.is_some_and(|owner| {
+                let min_bytes = get_free_bytes(owner)
+                    .saturating_mul(2)
+                    .saturating_add(MIN_GAIN_BYTES);
+                (self.state.members.keys()).all(|node_id| get_free_bytes(*node_id) < min_bytes)
+            })
+    }
+
     pub(super) fn update_exclusions(&mut self, context: &Context) {
         let now = context.now;
         let exclusions = &mut self.exclusions;
@@ -325,7 +339,8 @@ impl Coordinator {
                 .exclusions
                 .find_draining_fallback(placement.owner)
                 .is_some();
-            let mut is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch)
+            let mut is_overdue = (shard.blocked_takeovers.is_overdue(now, placement.epoch)
+                && !self.is_disk_shortage_shared(shard, placement))
                 || (has_fallback
                     && (shard.is_owner_active(placement) || shard.is_takeover_slow(now)));
             if let Some(standby) = self.find_standby_of_stalled_handover(now, shard, placement) {

@@ -117,6 +117,11 @@ impl DiskUsage {
         self.get_available_bytes(SpacePurpose::Merge) > 0
     }
 
+    /// Returns whether the children of a split must avoid every second copy of their parent's rows.
+    pub(super) fn is_tight(&self) -> bool {
+        self.get_headroom_bytes() < MAX_FILE_BYTES
+    }
+
     pub(super) fn is_throttling(&self) -> bool {
         self.get_headroom_bytes() <= self.get_throttle_bytes()
     }
@@ -125,6 +130,7 @@ impl DiskUsage {
         OutputLimit {
             free_bytes: self.get_available_bytes(SpacePurpose::Merge),
             max_file_bytes: self.get_file_share_bytes(),
+            orders_inherited_packs: self.is_tight(),
         }
     }
 

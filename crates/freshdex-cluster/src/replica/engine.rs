@@ -397,6 +397,7 @@ impl Engine {
             writer,
             steady_time,
             self.applied?.timestamp,
+            self.events.host.disk_budget.get_usage().is_tight(),
         )
     }
 

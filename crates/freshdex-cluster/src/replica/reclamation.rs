@@ -49,6 +49,7 @@ impl Reclamation {
         writer: &ShardWriter,
         steady_time: Timestamp,
         applied_through: Timestamp,
+        is_disk_tight: bool,
     ) -> Option<MaintenanceStep> {
         let mut signals = storage.signals.lock();
         if signals.is_splitting {
@@ -70,7 +71,11 @@ impl Reclamation {
             return Some(step);
         }
         let is_early = context.now < self.next_rewrite_time && !writer.is_rebuilding();
-        if is_early || context.state.merges_paused {
+        // A moved row keeps its space in an inherited file, and takes the space that the rewrite of that file needs.
+        let awaits_rewrites = is_disk_tight
+            && !writer.is_rebuilding()
+            && storage.get_manifest().table.has_inherited_files();
+        if is_early || awaits_rewrites || context.state.merges_paused {
             return None;
         }
         self.next_rewrite_time = context.now + REWRITE_STEP_INTERVAL;

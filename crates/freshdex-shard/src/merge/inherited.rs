@@ -24,6 +24,7 @@ impl JobPlanner {
         &self,
         name_prefix: &str,
         table: Arc<Table>,
+        includes_packs: bool,
     ) -> Option<(FileReference, Job)> {
         let files = table
             .families
@@ -38,7 +39,7 @@ impl JobPlanner {
         let (family_id, index, source) = files
             .filter(|(.., source)| {
                 source.is_inherited
-                    && !source.is_packed()
+                    && (includes_packs || !source.is_packed())
                     && !self.reservations.is_reserved(&source.file.name)
             })
             .min_by_key(|&(family_id, _, source)| {
@@ -47,14 +48,29 @@ impl JobPlanner {
                 (is_stored, numbers.collect::<Vec<_>>())
             })?;
         let file = source.file.clone();
-        let input = &table.families[family_id].files[index];
+        let pack = (table.manifest.packs.iter()).find(|pack| source.is_in_pack(pack));
         let point = self.timeline.lock().get_newest_point().clone();
-        let live_fraction =
-            (input.estimator).estimate_current_fraction(&input.source, family_id, &point);
-        let estimate = RewriteEstimate {
-            output_bytes: (file.size_bytes as f64 * live_fraction) as u64,
-            freed_bytes: 0,
-        };
+        let mut estimate = RewriteEstimate::default();
+        for (family_id, family) in table.families.iter().enumerate() {
+            for input in &family.files {
+                let description = &input.description;
+                if pack.map_or(description.file == file, |pack| {
+                    description.is_in_pack(pack)
+                }) {
+                    let live_fraction = (input.estimator).estimate_current_fraction(
+                        &input.source,
+                        family_id,
+                        &point,
+                    );
+                    estimate.output_bytes +=
+                        (description.file.size_bytes as f64 * live_fraction) as u64;
+                }
+            }
+        }
+        if let Some(pack) = pack {
+            let job = self.plan_pack_rewrite(name_prefix, &table, pack)?;
+            return Some((pack.clone(), job.with_estimate(estimate)));
+        }
         let kind = JobKind::Merge {
             family_id,
             inputs: index..index + 1,

@@ -25,12 +25,16 @@ pub struct OutputLimit {
     pub free_bytes: u64,
     /// No merge combines files into a larger one, because its own rewrite might not fit later.
     pub max_file_bytes: u64,
+    /// Inherited packs are left to [`crate::Shard::plan_inherited_rewrite`]. The merges of each child of a split would
+    /// take them in another order, and a shared file is freed only once all children have rewritten it.
+    pub orders_inherited_packs: bool,
 }
 
 impl OutputLimit {
     pub const UNLIMITED: Self = Self {
         free_bytes: u64::MAX,
         max_file_bytes: u64::MAX,
+        orders_inherited_packs: false,
     };
 
     /// Returns the limit of the live bytes of a job with several inputs. It leaves space for the next job.

@@ -65,7 +65,7 @@ impl JobPlanner {
     ) -> Option<Job> {
         let packs = Some(&table.manifest.packs).filter(|packs| !packs.is_empty())?;
         let pack_summaries: Vec<_> = (packs.iter())
-            .map(|pack| summarize_pack(table, summaries, pack))
+            .map(|pack| summarize_pack(table, summaries, pack, output_limit))
             .collect();
         if let Some(last_index) = (packs.iter()).rposition(|pack| precedes_file(table, pack)) {
             let index = (0..=last_index).find(|&index| !pack_summaries[index].is_reserved)?;
@@ -90,6 +90,20 @@ impl JobPlanner {
         job.max_pack_bytes = self.get_max_pack_bytes(table);
         let job = self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)?;
         Some(job.with_estimate(estimate))
+    }
+
+    /// Returns the rewrite of `pack` by itself, in its tier.
+    pub(super) fn plan_pack_rewrite(
+        &self,
+        name_prefix: &str,
+        table: &Arc<Table>,
+        pack: &FileReference,
+    ) -> Option<Job> {
+        let (mut job, resources) = PackJob::new(table, std::slice::from_ref(pack), Action::Merge);
+        if !precedes_file(table, pack) {
+            job.max_pack_bytes = self.get_max_pack_bytes(table);
+        }
+        self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)
     }
 
     fn choose_pack_merge(
@@ -149,6 +163,7 @@ fn summarize_pack(
     table: &Table,
     summaries: &[Vec<FileSummary>],
     pack: &FileReference,
+    output_limit: OutputLimit,
 ) -> FileSummary {
     let mut sum = FileSummary {
         purged_through: Timestamp::MAX,
@@ -164,7 +179,8 @@ fn summarize_pack(
         sum.purged_through = sum.purged_through.min(summary.purged_through);
         // Both call for a rewrite of the pack by itself.
         sum.has_old_quantizer |= summary.has_old_quantizer || file.description.is_inherited;
-        sum.is_reserved |= summary.is_reserved;
+        sum.is_reserved |= summary.is_reserved
+            || (output_limit.orders_inherited_packs && file.description.is_inherited);
     }
     sum
 }

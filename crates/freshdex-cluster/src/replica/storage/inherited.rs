@@ -187,12 +187,11 @@ impl RewriteWindow {
         storage: &ReplicaStorage,
         name_prefix: &str,
     ) -> Option<Job> {
-        let (file, job) = storage.shard.plan_inherited_rewrite(name_prefix)?;
+        let usage = host.disk_budget.get_usage();
+        let (file, job) = (storage.shard)
+            .plan_limited_inherited_rewrite(name_prefix, usage.get_output_limit())?;
         // An oversized job starts and fails, which reports it.
-        let (usage, output_bytes) = (
-            host.disk_budget.get_usage(),
-            job.get_estimate().output_bytes,
-        );
+        let output_bytes = job.get_estimate().output_bytes;
         if !usage.get_output_limit().has_space_for(output_bytes)
             && !usage.is_oversized(output_bytes)
         {
@@ -210,6 +209,10 @@ impl RewriteWindow {
         let max_bytes =
             max_bytes.min(host.disk_budget.get_usage().get_output_limit().free_bytes / 2);
         while let Some((file, start_time)) = self.pop_excess_file(max_bytes) {
+            // Its rewrite has failed, so nobody deletes it.
+            if (storage.get_manifest().table.list_files()).any(|named| *named == file) {
+                continue;
+            }
             let writer = storage.files.locations.find_writer(&file.name);
             // A retained file stays in the store however far the other shards are.
             if (host.endpoint.state.load().retention).is_directory_retained(writer.index_id) {

@@ -56,6 +56,7 @@ pub(crate) async fn maintain_storage(
         storage.adopt_manifest(&events, claimed.value.clone(), limit)
     };
     events.retry_operation(adopt_claimed).await;
+    storage.signals.lock().disk_shortage = None;
     let epoch_ends = claimed.value.epoch_ends.clone();
     let maintainer = Maintainer {
         events: &events,

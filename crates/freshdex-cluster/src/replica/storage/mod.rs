@@ -323,6 +323,11 @@ impl ReplicaStorage {
                 events.send_event(ReplicaEvent::CatchUpFailed(error.clone()));
             } else if self.fits_after_reopening(host, &manifest) {
                 events.send_event(ReplicaEvent::CacheCorrupt(error.clone()));
+            } else {
+                self.signals.lock().disk_shortage = Some(DiskShortage {
+                    description: error.message.clone(),
+                    is_permanent: true,
+                });
             }
         })?;
         files.fetch_files(host, new_files, &limit).await?;
