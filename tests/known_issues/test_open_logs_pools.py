@@ -64,10 +64,11 @@ def accept_repair(cluster: Cluster) -> None:
 
 class PoolTest(ClusterTest):
     def start_release(self, node_count: int = 1, shard_count: int = 1) -> Cluster:
+        """Every node has a replica of every index, and therefore a pool."""
         cluster = self.create_cluster(MANUAL_FLUSH, "--store-grace=5s")
         cluster.binary = get_release_binary()
         cluster.start_nodes(node_count)
-        self.directory = cluster.create_index("shop", shard_count, number_of_replicas=min(1, node_count - 1))
+        self.directory = cluster.create_index("shop", shard_count, number_of_replicas=node_count - 1)
         for number in range(POOLING_INDEX_COUNT - 1):
             cluster.create_index(f"other-{number}", number_of_replicas=node_count - 1)
         cluster.wait_until_green()
@@ -81,10 +82,6 @@ class PoolTest(ClusterTest):
     @repeat_test
     def test_write_survives_the_loss_of_a_drained_pools_seals(self) -> None:
         cluster = self.start_release(node_count=3)
-        for number in range(POOLING_INDEX_COUNT - 1):
-            join_pool(cluster, f"other-{number}")
-            cluster.write_rows(f"other-{number}", [0])
-        time.sleep(SETTLE_SECONDS)
         store, coordinator = cluster.store, cluster.get_coordinator()
         paused_node = (coordinator + 1) % 3
         cluster.processes[paused_node].send_signal(signal.SIGSTOP)

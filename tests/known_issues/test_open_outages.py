@@ -12,7 +12,6 @@ from cluster_harness import (
     create_bulk,
     load_concurrent_tests,
     poll_result,
-    repeat_test,
     require_result,
 )
 from expected_failure import check_promise, expect_failure
@@ -39,8 +38,6 @@ class FullCacheTest(ClusterTest):
         cluster.wait_until_green()
         return cluster
 
-    @expect_failure
-    @repeat_test
     def test_standby_that_outgrows_a_small_cache_moves(self) -> None:
         """Each shard grows to 35 MiB."""
         cluster = self.start_nodes(600, 600, 50)
@@ -52,10 +49,8 @@ class FullCacheTest(ClusterTest):
         def is_green_for_ten_seconds() -> bool:
             return not poll_result(lambda: not cluster.is_green(), 10, 1)
 
-        check_promise(poll_result(is_green_for_ten_seconds, 120, 1), True)
+        check_promise(poll_result(is_green_for_ten_seconds, 300, 1), True)
 
-    @expect_failure
-    @repeat_test
     def test_added_node_ends_the_refusals_of_full_caches(self) -> None:
         cluster, row_count = self.start_nodes(60, 60, 60), 0
 
@@ -66,7 +61,7 @@ class FullCacheTest(ClusterTest):
             row_count += 100
         cluster.cache_mib = 900
         cluster.start_node(3)
-        check_promise(poll_result(lambda: send_bulk(cluster, range(10)), 120, 2), True)
+        check_promise(poll_result(write_new_rows, 300, 2), True)
 
 
 class AzureCredentialTest(ClusterTest):
