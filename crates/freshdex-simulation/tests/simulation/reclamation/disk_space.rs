@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use freshdex_cluster::{Cache, NodeConfig};
 use freshdex_core::ErrorKind;
 use freshdex_core::document::encode_document;
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::{ClusterStatus, Health, Index, ShardOperations};
@@ -479,5 +480,31 @@ fn health_and_requests_name_a_failing_flush_on_a_single_node() {
         index.cluster.get_cache(0).set_failing(false);
         index.cluster.wait_until_green().await?;
         index.run_maintenance(0, Maintenance::Flush).await
+    });
+}
+
+/// The files are packs, whose merges would take them in another order in each child.
+#[test]
+fn split_on_small_caches_frees_the_shared_files() {
+    run_with_index(2, async |index| {
+        index.set_capacity(CAPACITY_BYTES);
+        index.write_rows(0..22 * ROWS_PER_BLOCK).await?;
+        index.run_maintenance(0, Maintenance::Flush).await?;
+        let update = SettingsUpdate::parse_body(br#"{"number_of_shards": 2}"#)?;
+        let gateway = index.cluster.choose_gateway().await;
+        let split =
+            gateway.call_node(|node| async move { node.update_settings("shop", &update).await });
+        index.index = split.await.context("the gateway was killed")??;
+        sleep(40 * SECOND).await;
+        let status = index.cluster.wait_until_green().await?;
+        let sizes =
+            (status.shards.iter()).map(|shard| shard.tiers.run_bytes + shard.tiers.base_bytes);
+        let size_bytes: u64 = sizes.sum();
+        ensure!(
+            size_bytes < 26 * BLOCK_BYTES,
+            "the children have {size_bytes} bytes"
+        );
+        ensure!(index.count_write_errors() == 0, "a cache has run full");
+        Ok(())
     });
 }
