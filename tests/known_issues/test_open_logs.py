@@ -86,12 +86,16 @@ class LogTest(ClusterTest):
             def is_cut_off() -> bool:
                 return bool(unanswered_puts) and unanswered_puts[0][0] == node and not is_healed.is_set()
 
+            is_shared_put = node in candidate_nodes and method == "PUT" and "/shared/" in path
             response = b"" if is_cut_off() else forward_request()
-            if node in candidate_nodes and method == "PUT" and "/shared/" in path and not unanswered_puts:
+            if is_shared_put and not unanswered_puts:
                 unanswered_puts.append((node, path.removeprefix("/")))
             if response and not is_cut_off():
                 return response
             is_healed.wait()
+            # The node's own retry races with its fencing, so the proxy delivers that duplicate.
+            if response and method == "PUT" and "/shared/" in path:
+                forward_request()
             raise ConnectionResetError
 
         for node in range(3):
