@@ -485,7 +485,7 @@ impl<'a> Ranker<'a> {
     ) -> Result<(Vec<RankedRow>, Option<f32>)> {
         self.select_group_hits();
         if let Some(range) = self.sparse_range.take().filter(|_| !self.is_collapsed()) {
-            range.save_hits(&mut self);
+            range.save_hits(&mut self)?;
         }
         let candidates = self
             .best

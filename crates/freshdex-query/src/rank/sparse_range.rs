@@ -92,22 +92,21 @@ impl<'a> SortRange<'a> {
             ranker.retain_competitive_rows(&mut batch);
             ranker.offer_rows(&batch);
         }
-        self.insert_matches(snapshot, cached.values, row_ids);
-        Ok(())
+        self.insert_matches(context, cached.values, row_ids)
     }
 
     /// Caches the hits of `ranker`, to which all matches were offered.
-    pub fn save_hits(&self, ranker: &mut Ranker<'_>) {
+    pub fn save_hits(&self, ranker: &mut Ranker<'_>) -> Result<()> {
         // Rows that tie with `search_after` or with the last hit may be missing.
         let mut exclusive_bounds = [ranker.get_search_after_number(), None];
         if ranker.find_last_score().is_some() {
             exclusive_bounds[1] = ranker.get_threshold_number();
             if exclusive_bounds[1].is_none() {
-                return;
+                return Ok(());
             }
         }
         if ranker.has_search_after() && exclusive_bounds[0].is_none() {
-            return;
+            return Ok(());
         }
         if ranker.sort_keys[0].is_descending {
             exclusive_bounds.reverse();
@@ -115,16 +114,24 @@ impl<'a> SortRange<'a> {
         let lower = exclusive_bounds[0].map_or(Some(i64::MIN), |bound| bound.checked_add(1));
         let upper = exclusive_bounds[1].map_or(Some(i64::MAX), |bound| bound.checked_sub(1));
         let Some((lower, upper)) = lower.zip(upper) else {
-            return;
+            return Ok(());
         };
         let values = (lower.max(self.values.0), upper.min(self.values.1));
         let mut row_ids = ranker.list_rows();
         AttributeFilter::from_interval(self.attribute, Some(values)).retain_matches(&mut row_ids);
         row_ids.sort_unstable();
-        self.insert_matches(ranker.snapshot, values, row_ids);
+        self.insert_matches(ranker.context, values, row_ids)
     }
 
-    fn insert_matches(&self, snapshot: &Snapshot, mut values: Interval, mut row_ids: Vec<RowId>) {
+    /// Fails if the search has failed, because its predicates and its ranker may then have dropped matches.
+    fn insert_matches(
+        &self,
+        context: SearchContext<'_>,
+        mut values: Interval,
+        mut row_ids: Vec<RowId>,
+    ) -> Result<()> {
+        context.budget.check_never_exceeded()?;
+        let snapshot = context.snapshot;
         if row_ids.len() > MAX_ROW_COUNT || values.0 > values.1 {
             values = (i64::MAX, i64::MIN);
             row_ids = Vec::new();
@@ -135,6 +142,7 @@ impl<'a> SortRange<'a> {
             version: snapshot.get_version(),
             row_ids,
         });
+        Ok(())
     }
 }
 
