@@ -27,21 +27,23 @@ def run_concurrently(function: Callable[[int], object], call_count: int) -> None
         list(pool.map(function, range(call_count)))
 
 
-class MemoryTest(NodeTestCase):
-    """Each test has a node with `MEMORY_MIB`, which must answer or refuse a request within that memory."""
+class MemoryTestCase(NodeTestCase):
+    """Each test has a node with `memory_mib`, which must answer or refuse a request within that memory."""
+
+    memory_mib = MEMORY_MIB
 
     def setUp(self) -> None:
-        self.node = self.enterContext(run_node([f"--memory-mib={MEMORY_MIB}", "--query-timeout=4m"]))
+        self.node = self.enterContext(run_node([f"--memory-mib={self.memory_mib}", "--query-timeout=4m"]))
 
     def exceeds_memory(self) -> bool:
         """Uses the kernel's high-water mark without mapped files, so that no peak between two calls is missed."""
         status = Path(f"/proc/{self.node.process.pid}/status").read_text()
         sizes_kib = {name: int(size) for name, size in re.findall(r"(\w+):\s+(\d+) kB", status)}
-        return sizes_kib["VmHWM"] - sizes_kib["RssFile"] > MEMORY_MIB << 10
+        return sizes_kib["VmHWM"] - sizes_kib["RssFile"] > self.memory_mib << 10
 
     @contextmanager
     def check_memory(self) -> Iterator[None]:
-        """Kills the node once it exceeds `MEMORY_MIB`, as the kernel would, and reports that as a broken promise."""
+        """Kills the node once it exceeds `memory_mib`, as the kernel would, and reports that as a broken promise."""
         has_ended = threading.Event()
 
         def watch_memory() -> bool:
@@ -78,6 +80,8 @@ class MemoryTest(NodeTestCase):
             self.write_rows("shop", [create_row(key) for key in range(first_id, first_id + bulk_size)], first_id)
             self.require_success("POST", "/shop/_flush")
 
+
+class MemoryTest(MemoryTestCase):
     @expect_failure
     def test_rebuilds_release_replaced_synonyms(self) -> None:
         self.create_index("shop", {"title": "text"}, [{"title": "a"}])

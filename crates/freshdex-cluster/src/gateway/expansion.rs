@@ -3,13 +3,16 @@
 //! An analyzer with n-grams can turn one byte into a thousand. The write window and the size of a batch bound a memtable
 //! only if they count those, so the gateway runs such analyzers itself. Other writes pay only for a scan of their members.
 //!
-//! That weight only paces writes. The bound is the output limit of each batch, which the shards enforce on any feature.
+//! That weight only paces writes. The bound is the output limit of each batch, which the shards enforce on any feature,
+//! together with the [limit on their sum](super::expansion_limit).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use freshdex_analysis::{WORK_PER_TEXT_BYTE, check_request_work, measure_work};
 use freshdex_core::cluster_version::ClusterVersion;
-use freshdex_core::operation::{MemberName, OperationDecoder, SemanticsVersion, SourceValue};
+use freshdex_core::operation::{
+    MemberName, Operation, OperationDecoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::schema::{Field, MemberId};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::value::{FieldValue, extract_field_values};
@@ -18,6 +21,9 @@ use freshdex_runtime::Pool;
 use tokio::sync::SemaphorePermit;
 
 use super::Gateway;
+use super::expansion_limit::{
+    MARGIN_DIVISOR, MeasuredOperation, OutputLimits, truncate_operations,
+};
 use super::inbox::EXPANSION_PERMIT_COUNT;
 use crate::NodeConfig;
 use crate::catalog::IndexState;
@@ -31,13 +37,18 @@ const MAX_OUTPUT_LIMIT_MIB: u64 = 2048;
 /// A unit of work produces up to two bytes of postings, and a full window may produce half of the output limit.
 const OUTPUT_LIMIT_BYTES_PER_WINDOW_WORK: u64 = 4;
 
+/// A request's work is measured up to this multiple of the output budget, or up to the limit of `check_request_work` if that is higher.
+const MAX_WORK_PER_BUDGET_BYTE: u64 = 2;
+
 /// With the growth of its tables and its flush, a memtable takes up to this multiple of its output.
 const PEAK_BYTES_PER_OUTPUT_BYTE: f64 = 2.5;
 
 /// Returns the output that the writes to one index may cause on a node. This node's memory stands for that of the others.
 pub(super) fn compute_output_budget(config: &NodeConfig, replicas: &ReplicaHost) -> u64 {
     let free_bytes = (config.max_heap_bytes).saturating_sub(replicas.get_heap_bytes());
-    (config.max_unflushed_bytes).min((free_bytes as f64 / PEAK_BYTES_PER_OUTPUT_BYTE) as u64)
+    let output_bytes = (free_bytes as f64 / PEAK_BYTES_PER_OUTPUT_BYTE) as u64;
+    let margin_bytes = output_bytes / (MARGIN_DIVISOR + 1);
+    (config.max_unflushed_bytes).min(output_bytes - margin_bytes)
 }
 
 /// Divides `budget_bytes` among the replicas of `index` on the node that has the most.
@@ -75,31 +86,65 @@ impl Gateway {
         }
     }
 
-    /// Returns the bytes that `operations` count for in addition to their size.
+    fn compute_request_budget(&self) -> u64 {
+        compute_output_budget(&self.config, &self.replicas).max(MIN_OUTPUT_LIMIT_MIB << 20)
+    }
+
+    /// Removes the operations whose output may not fit into the memory that is free now.
+    pub(super) fn limit_expansion(
+        &self,
+        index: &Index,
+        operations: &mut [ShardOperations],
+        measured: &[MeasuredOperation],
+    ) {
+        let state = self.endpoint.state.load();
+        // The dispatcher refuses a request to a missing index.
+        if let Some(index) = state.indexes.get(&index.id) {
+            let budget_bytes = self.compute_request_budget();
+            let limits = OutputLimits {
+                budget_bytes,
+                shard_limit_bytes: u64::from(compute_output_limit_mib(budget_bytes, index)) << 20,
+            };
+            let list_nodes = |shard_id| {
+                let placement = index.shards.get(shard_id as usize);
+                Vec::from_iter(
+                    placement
+                        .into_iter()
+                        .flat_map(|shard| shard.list_replicas()),
+                )
+            };
+            truncate_operations(operations, measured, limits, list_nodes);
+        }
+    }
+
+    /// Returns the bytes that `operations` count for in addition to their size. From cluster version 5 on, it also returns
+    /// the argument of [`Self::limit_expansion`].
     pub(super) async fn weigh_expansion(
         &self,
         index: &Index,
         operations: &[ShardOperations],
-    ) -> Result<usize> {
+    ) -> Result<(usize, Option<Vec<MeasuredOperation>>)> {
         let (definition, operations) = (index.definition.clone(), operations.to_vec());
         let window_bytes = self.get_max_window_bytes();
-        let budget_bytes =
-            compute_output_budget(&self.config, &self.replicas).max(MIN_OUTPUT_LIMIT_MIB << 20);
+        let budget_bytes = self.compute_request_budget();
         let window_work = (window_bytes as u64 * WORK_PER_TEXT_BYTE)
             .min(budget_bytes / OUTPUT_LIMIT_BYTES_PER_WINDOW_WORK);
-        // With an output limit, a request that fills the window is sent alone, and its further work does not matter.
         let has_output_limit =
             self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V5;
-        let is_sufficient = move |work| match has_output_limit {
-            true => work >= window_work,
-            false => check_request_work(work).is_err(),
+        let is_sufficient = move |work| {
+            check_request_work(work).is_err()
+                && (!has_output_limit || work / MAX_WORK_PER_BUDGET_BYTE > budget_bytes)
         };
-        let measure = move || sum_work(&definition.schema, &operations, is_sufficient);
-        let work = self.runtime.run_job(Pool::Query, measure).await;
-        if !has_output_limit {
-            check_request_work(work)?;
+        let measure = move || measure_operations(&definition.schema, &operations, is_sufficient);
+        let measured = self.runtime.run_job(Pool::Query, measure).await;
+        let mut work: u64 = measured.iter().map(|operation| operation.work).sum();
+        match has_output_limit {
+            // A request that fills the window is sent alone, and its further work does not matter.
+            true => work = work.min(window_work),
+            false => check_request_work(work)?,
         }
-        Ok((work as f64 / window_work as f64 * window_bytes) as usize)
+        let weight_bytes = (work as f64 / window_work as f64 * window_bytes) as usize;
+        Ok((weight_bytes, has_output_limit.then_some(measured)))
     }
 }
 
@@ -108,24 +153,20 @@ pub(super) fn has_expanding_text(schema: &Schema, operations: &[ShardOperations]
     (!schema.settings.analysis.is_empty()
         || schema.pending_mapping.is_some()
         || schema.fields.iter().any(has_shingles))
-        && list_expanding_members(schema, operations).next().is_some()
+        && (operations.iter())
+            .flat_map(|shard| OperationDecoder::new(&shard.encoded).map_while(Result::ok))
+            .any(|operation| list_expanding_members(schema, operation).next().is_some())
 }
 
 fn list_expanding_members<'a>(
     schema: &'a Schema,
-    operations: &'a [ShardOperations],
+    operation: Operation<'a>,
 ) -> impl Iterator<Item = (MemberId, SourceValue<'a>)> {
-    let operations = operations
-        .iter()
-        .flat_map(|shard| OperationDecoder::new(&shard.encoded).map_while(Result::ok));
-    let members = operations.flat_map(|operation| {
-        let upsert_members = Some(operation.members.get_upsert_document())
-            .filter(|other| other.get_encoded_bytes() < operation.members.get_encoded_bytes());
-        operation
-            .members
-            .chain(upsert_members.into_iter().flatten())
-            .map_while(Result::ok)
-    });
+    let upsert_members = Some(operation.members.get_upsert_document())
+        .filter(|other| other.get_encoded_bytes() < operation.members.get_encoded_bytes());
+    let members = (operation.members)
+        .chain(upsert_members.into_iter().flatten())
+        .map_while(Result::ok);
     members.filter_map(move |(name, value)| {
         let MemberName::Mapped(member_id) = name else {
             return None;
@@ -137,14 +178,39 @@ fn list_expanding_members<'a>(
     })
 }
 
-/// Ends early once the sum `is_sufficient`.
-fn sum_work(
+/// Takes one operation of each shard in turn, which approximates the request's order. Ends early once the sum `is_sufficient`.
+fn measure_operations(
     schema: &Schema,
     operations: &[ShardOperations],
     is_sufficient: impl Fn(u64) -> bool,
-) -> u64 {
+) -> Vec<MeasuredOperation> {
+    let decoders = operations
+        .iter()
+        .map(|shard| OperationDecoder::new(&shard.encoded));
+    let mut decoders = VecDeque::from_iter(decoders.enumerate());
+    let (mut measured, mut total_work) = (Vec::new(), 0);
+    while !is_sufficient(total_work)
+        && let Some((part_index, mut decoder)) = decoders.pop_front()
+    {
+        if let Some(Ok(operation)) = decoder.next() {
+            let work = sum_work(schema, operation, &is_sufficient);
+            total_work += work;
+            measured.push(MeasuredOperation {
+                part_index,
+                end_offset: operations[part_index].encoded.len()
+                    - decoder.get_remaining_bytes().len(),
+                work,
+            });
+            decoders.push_back((part_index, decoder));
+        }
+    }
+    measured
+}
+
+/// Ends early once the sum `is_sufficient`.
+fn sum_work(schema: &Schema, operation: Operation<'_>, is_sufficient: impl Fn(u64) -> bool) -> u64 {
     let mut work = 0;
-    for (member_id, value) in list_expanding_members(schema, operations) {
+    for (member_id, value) in list_expanding_members(schema, operation) {
         let add_work = |field_id, value| {
             if let (Some(pipeline), FieldValue::String(text)) =
                 (schema.find_expanding_pipeline(field_id), value)

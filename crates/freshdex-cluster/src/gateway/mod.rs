@@ -7,6 +7,7 @@ mod catalog_confirmation;
 pub(crate) mod commit_confirmation;
 mod definition;
 mod expansion;
+mod expansion_limit;
 mod export;
 pub(crate) mod forwarding;
 mod history;

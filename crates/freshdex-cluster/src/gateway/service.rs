@@ -26,6 +26,7 @@ use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::expansion::has_expanding_text;
+use super::expansion_limit::append_refusals;
 use super::forwarding::ForwardedCall;
 use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{NodeId, ShardKey};
@@ -114,7 +115,7 @@ impl Gateway {
     pub(super) async fn submit_write(
         &self,
         index: &Index,
-        operations: Option<Vec<ShardOperations>>,
+        mut operations: Option<Vec<ShardOperations>>,
         mut origin: WriteOrigin,
     ) -> Result<WriteReply> {
         self.coordinator
@@ -127,12 +128,18 @@ impl Gateway {
                 .sum::<usize>();
         let mut credit = self.write_credits.create_credit(Some(index.id));
         let mut _expansion_permit = None;
-        if let Some(operations) = &operations {
+        let mut operation_counts = Vec::new();
+        if let Some(operations) = &mut operations {
             credit.reserve_bytes(size_bytes as u64)?;
             if has_expanding_text(&index.definition.schema, operations) {
                 let start_time = self.runtime.get_time();
-                let expansion_bytes = Box::pin(self.weigh_expansion(index, operations)).await?;
+                let (expansion_bytes, measured) =
+                    Box::pin(self.weigh_expansion(index, operations)).await?;
                 _expansion_permit = Box::pin(self.admit_expansion(expansion_bytes)).await?;
+                if let Some(measured) = measured {
+                    operation_counts.extend(operations.iter().map(|shard| shard.operation_count));
+                    self.limit_expansion(index, operations, &measured);
+                }
                 size_bytes += expansion_bytes;
                 origin.request_age += self.runtime.get_elapsed(start_time);
             }
@@ -168,13 +175,14 @@ impl Gateway {
             let attempt_duration = self.runtime.get_elapsed(arrival_time);
             Box::pin(self.delay_new_fields(index.id, request_age, attempt_duration)).await;
         }
-        let reply = result.unwrap_or_else(|_| {
+        let mut reply = result.unwrap_or_else(|_| {
             Err(Error::new(
                 ErrorKind::OutcomeUnknown,
                 "the node is stopping",
             ))
         })?;
         self.confirm_commit(index, round, reply.send_time).await?;
+        append_refusals(&mut reply.results, &operation_counts);
         Ok(reply)
     }
 

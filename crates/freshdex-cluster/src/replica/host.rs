@@ -25,6 +25,7 @@ use super::quarantine::ApplyMarker;
 use super::recovery_progress::TableFetches;
 use super::retained_snapshots::RetainedSnapshots;
 use super::stall::StallMonitor;
+use super::step_permits::StepPermits;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
 use super::storage::opening::MAX_CONCURRENT_DOWNLOAD_MIB;
@@ -65,6 +66,7 @@ pub(crate) struct ReplicaHost {
     pub(super) table_fetches: TableFetches,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
+    pub(super) step_permits: StepPermits,
     /// Each stream that sends a backlog to its standby holds a clone.
     pub(super) backlog_streams: Arc<()>,
     pub query_scheduler: Arc<QueryScheduler>,
@@ -117,6 +119,7 @@ impl ReplicaHost {
             table_fetches: TableFetches::default(),
             retained_snapshots: RetainedSnapshots::default(),
             unflushed_totals: Arc::default(),
+            step_permits: StepPermits::new(context.config.max_unflushed_bytes),
             backlog_streams: Arc::default(),
             query_scheduler: QueryScheduler::new(context.runtime.clone()),
             export_permits: Semaphore::new(MAX_PENDING_EXPORT_PAGES),

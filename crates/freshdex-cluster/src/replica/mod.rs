@@ -40,6 +40,7 @@ mod segment_upload;
 mod shared_logs;
 mod split;
 mod stall;
+mod step_permits;
 pub(crate) mod storage;
 pub(crate) mod store_comparison;
 mod stream;

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::{Executor, TaskHandle, Time};
-use freshdex_shard::ShardStatistics;
+use freshdex_shard::{MaintenanceStep, ShardStatistics};
 use freshdex_wal::{ClosedSection, LogPosition, SegmentUpload};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::engine::{ApplyProgress, Engine};
 use super::handover::{RecentSegments, SECTION_RETENTION, SEGMENT_RETENTION, TAIL_TIMEOUT};
@@ -53,6 +54,8 @@ pub(super) struct Owner {
     freeze_deadline: Option<[Time; 2]>,
     /// The prepare timestamp of the newest freeze or maintenance step that this owner has logged.
     own_prepare_timestamp: Timestamp,
+    /// Held from the planning of a step until `Engine::statistics` includes its output.
+    step_permit: Option<OwnedSemaphorePermit>,
     /// The size of the shared segments with a section of this shard since its last freeze, all of which it retains.
     pub shared_log_bytes: u64,
     maintenance: Option<TaskHandle>,
@@ -80,6 +83,7 @@ impl Owner {
             relayed_results: Vec::new(),
             freeze_deadline: None,
             own_prepare_timestamp: Timestamp::ZERO,
+            step_permit: None,
             shared_log_bytes: 0,
             maintenance: Some(maintenance),
             recent_segments: RecentSegments::default(),
@@ -215,18 +219,28 @@ impl Owner {
         section
     }
 
+    /// Returns whether `step` may be logged now.
+    fn admit_step(&mut self, context: &Context, step: MaintenanceStep) -> bool {
+        let Some(index) = context.state.indexes.get(&self.events.key.index_id) else {
+            return false;
+        };
+        let permit =
+            (self.events.host.step_permits).acquire_permit(step, &index.index.definition.schema);
+        permit.map(|permit| self.step_permit = permit).is_ok()
+    }
+
     /// Logs a freeze, or else a maintenance step, if one is due. `engine.statistics` must be fresh.
     pub(super) fn log_due_batch(&mut self, context: &mut Context, engine: &mut Engine) {
+        let has_unapplied_batch =
+            (engine.applied).is_none_or(|applied| applied.timestamp < self.own_prepare_timestamp);
+        self.step_permit.take_if(|_| !has_unapplied_batch);
         if context.state.is_index_closed(self.events.key.index_id) {
             if let Some(timestamp) = self.participant.log_final_freeze(context) {
                 engine.storage.signals.lock().final_freeze = Some(timestamp);
             }
             return;
         }
-        if engine
-            .applied
-            .is_none_or(|applied| applied.timestamp < self.own_prepare_timestamp)
-        {
+        if has_unapplied_batch {
             return;
         }
         // A batch that was logged before the last freeze can commit after it.
@@ -257,6 +271,7 @@ impl Owner {
             true => Some(Payload::Freeze),
             false => engine
                 .plan_maintenance(context, self.participant.read_steady_time(context))
+                .filter(|&step| self.admit_step(context, step))
                 .map(Payload::Maintenance),
         };
         // The object of a freeze stays, and can hold the operations that are not durable yet, or only in a pool.

@@ -1,0 +1,46 @@
+//! Bounds the postings of the maintenance steps that a node's owners have logged and not yet applied.
+//!
+//! A step indexes at least one row, and admission pressure counts its postings only afterward. With n-grams, one row per
+//! shard can exceed a node's memory. So such a step holds a permit until the pressure includes it.
+
+use std::sync::Arc;
+
+use freshdex_analysis::MAX_WORK;
+use freshdex_core::{FieldId, Schema};
+use freshdex_shard::MaintenanceStep;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError};
+
+/// A unit of work produces up to two bytes of postings.
+const MAX_ROW_OUTPUT_BYTES: u64 = 2 * MAX_WORK;
+
+pub(super) struct StepPermits(Arc<Semaphore>);
+
+impl StepPermits {
+    /// Admission pressure stops steps at half of `max_unflushed_bytes`, so those in flight get the other half.
+    pub(super) fn new(max_unflushed_bytes: u64) -> Self {
+        let permit_count = (max_unflushed_bytes / 2 / MAX_ROW_OUTPUT_BYTES).max(1);
+        Self(Arc::new(Semaphore::new(permit_count as usize)))
+    }
+
+    /// Returns `None` if `step` needs no permit, and fails if it must wait.
+    pub(super) fn acquire_permit(
+        &self,
+        step: MaintenanceStep,
+        schema: &Schema,
+    ) -> Result<Option<OwnedSemaphorePermit>, TryAcquireError> {
+        let analyzes_rows = !matches!(
+            step,
+            MaintenanceStep::ExpireDeletes { .. }
+                | MaintenanceStep::FoldDeltas { .. }
+                | MaintenanceStep::FoldDeltasV3 { .. }
+        );
+        let is_expanding = |field_id| {
+            schema
+                .find_expanding_pipeline(field_id as FieldId)
+                .is_some()
+        };
+        (analyzes_rows && (0..schema.fields.len()).any(is_expanding))
+            .then(|| self.0.clone().try_acquire_owned())
+            .transpose()
+    }
+}
