@@ -89,6 +89,23 @@ impl IndexPermission {
             .try_for_each(|index| self.check_index(name, index))
     }
 
+    /// Replaces the reason of `error` if it names one of a new index's `aliases` that is not permitted. A template has added that.
+    pub fn redact_error<'a>(
+        &self,
+        error: impl Into<ApiError>,
+        aliases: impl IntoIterator<Item = &'a String>,
+    ) -> ApiError {
+        let error: ApiError = error.into();
+        let is_revealed =
+            |name: &String| !self.permits_name(name) && error.reason.contains(&format!("[{name}]"));
+        if !aliases.into_iter().any(is_revealed) {
+            return error;
+        }
+        let reason = "the index conflicts with an alias of its template that the index patterns of the key do not cover; \
+                      a key that covers the alias gets the details";
+        ApiError::new(error.status, error.error_type, reason)
+    }
+
     /// Removes the other indexes from a listing. Fails if one of `names` is not permitted, or is an alias of such an index.
     pub fn filter_listing(&self, indexes: &mut Vec<Index>, names: &[&str]) -> Result<(), ApiError> {
         if !self.is_restricted() {

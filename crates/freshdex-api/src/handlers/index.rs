@@ -34,7 +34,7 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     permission.check_name(&name)?;
     let body = std::mem::take(&mut request.body);
     let parsed_name = name.clone();
-    let is_restricted = permission.is_restricted();
+    let worker_permission = permission.clone();
     let templates = request.api.service.get_templates().await?;
     let is_restore = request.parameters.get_flag("restore")?;
     let cluster_version = request.api.service.get_cluster_version();
@@ -46,12 +46,13 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))?;
         for (name, alias) in &definition.aliases {
             if let Some(filter_json) = &alias.filter_json {
-                check_alias_filter(&definition.schema, name, filter_json)?;
+                check_alias_filter(&definition.schema, name, filter_json)
+                    .map_err(|error| worker_permission.redact_error(error, [name]))?;
             }
         }
         // The key need not cover the aliases of a template, as when a write creates the index.
         let mut requested_aliases = Default::default();
-        if is_restricted
+        if worker_permission.is_restricted()
             && let Some(aliases @ JsonValue::Object(_)) =
                 parse_optional_object(&body)?.find_member("aliases")
         {
@@ -83,7 +84,9 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
             "[wait_for_active_shards] exceeds the {copy_count} replicas of a shard"
         )));
     }
-    api.service.create_index(definition).await?;
+    let aliases = Vec::from_iter(definition.aliases.keys().cloned());
+    (api.service.create_index(definition).await)
+        .map_err(|error| permission.redact_error(error, &aliases))?;
     let has_required_shards = match required_shards {
         Some(required) => wait_for_each_shard(request, &name, required).await.is_ok(),
         None => true,

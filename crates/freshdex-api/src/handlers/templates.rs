@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::Request;
 use crate::error::ApiError;
+use crate::index_permission::IndexPermission;
 use crate::response::{Response, create_json_response};
 use crate::state::Api;
 
@@ -153,12 +154,15 @@ pub async fn create_from_templates(api: &Api, name: &str) -> Result<bool, ApiErr
     let cluster_version = api.service.get_cluster_version();
     let parse = move || Ok(templates.parse_index_definition(&name, b"", cluster_version)?);
     let definition = api.body_reader.run_sized_work(usize::MAX, parse).await?;
+    let aliases = Vec::from_iter(definition.aliases.keys().cloned());
     match api.service.create_index(definition).await.map(drop) {
         // Whatever has become of the index, the write has not been sent.
         Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
             Err(Error::unavailable(error.message).into())
         }
-        Err(error) if error.kind != ErrorKind::IndexAlreadyExists => Err(error.into()),
+        Err(error) if error.kind != ErrorKind::IndexAlreadyExists => {
+            Err(IndexPermission::get_current().redact_error(error, &aliases))
+        }
         _ => Ok(true),
     }
 }

@@ -421,6 +421,37 @@ async fn key_creates_its_index_with_the_aliases_of_a_template() -> Result<()> {
 }
 
 #[tokio::test]
+async fn failed_creation_reveals_no_alias_of_a_template() -> Result<()> {
+    let tenants = start_tenants().await?;
+    let template = json!({"index_patterns": ["own-new*"], "template": {
+        "mappings": {"properties": {"customer": {"type": "keyword"}}},
+        "aliases": {"other-live": {"is_write_index": true, "filter": {"term": {"customer": "other-value"}}}},
+    }});
+    send_line(
+        &tenants.operator,
+        "PUT /_index_template/all",
+        &template.to_string(),
+    )
+    .await?;
+    send_line(&tenants.tenant[0], "PUT /own-new1", "").await?;
+    for (request_line, body) in [
+        (
+            "PUT /own-new2",
+            r#"{"mappings":{"properties":{"customer":{"type":"long"}}}}"#,
+        ),
+        ("PUT /own-new2", ""),
+        ("PUT /own-new2/_doc/1", "{}"),
+    ] {
+        for (client, is_visible) in [(&tenants.operator, true), (&tenants.tenant[0], false)] {
+            let result = send_line(client, request_line, body).await;
+            let is_expected = matches!(&result, Err(Failure::Invalid(text)) if text.contains("other-") == is_visible);
+            assert!(is_expected, "{request_line} {body}: {result:?}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn key_reaches_only_the_rebuilds_of_keys_whose_patterns_it_covers() -> Result<()> {
     let tenants = start_tenants().await?;
     let (operator, tenant) = (&tenants.operator, &tenants.tenant[1]);
