@@ -6,7 +6,7 @@
 
 **Cause.** Searches evaluated the patterns for each name of an index, and listings for each index. Alias actions, snapshots and the health had further copies.
 
-**Fix.** `select_names` in `catalog/patterns.rs` decides for all but the health, which still removes the indexes of an excluded alias, and `resolve_patterns` adds the key's patterns and the request's options. As in OpenSearch 3.5, excluding an alias by its name removes only that name, and any other matching exclusion removes the index.
+**Fix.** `select_names` in `catalog/patterns.rs` decides for all of them, and `resolve_patterns` adds the key's patterns and the request's options. As in OpenSearch 3.5, excluding an alias by its name removes only that name, and any other matching exclusion removes the index.
 
 **Rejected.** Copying OpenSearch completely. It reads `shop-old` for `shop-all,-shop-o*`, and all rows of an index whose only matching alias is filtered and excluded.
 

@@ -6,17 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use freshdex_core::Error;
-use freshdex_core::catalog::{is_selected, list_required_patterns};
+use freshdex_core::catalog::{list_required_patterns, matches_name, select_names};
 use freshdex_core::service::{ClusterStatus, Health, NodeState};
-use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
 use serde::Serialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
+use super::Request;
 use super::active_shards::{ActiveShards, count_active_replicas, parse_deadline};
-use super::{Request, matches_index};
+use super::selection::list_permitted_names;
 use crate::error::ApiError;
 use crate::index_permission::IndexPermission;
 use crate::metrics::format_prometheus;
@@ -178,20 +178,18 @@ async fn fetch_index_status(
             .iter()
             .map(|index| (index.definition.name.as_str(), index)),
     );
-    let is_match = |pattern: &str, name: &str| match indexes.get(name) {
-        Some(index) => matches_index(pattern, index),
-        None => matches_wildcard(pattern, name),
+    let list_names = |name| match indexes.get(name) {
+        Some(index) => Vec::from_iter(list_permitted_names(index)),
+        None => vec![name],
     };
+    let names =
+        Vec::from_iter((status.shards.iter()).map(|shard| list_names(shard.index.as_str())));
     let has_named_indexes = list_required_patterns(patterns).all(|pattern| {
-        pattern.contains('*')
-            || status
-                .shards
-                .iter()
-                .any(|shard| is_match(pattern, &shard.index))
+        pattern.contains('*') || (names.iter().flatten()).any(|name| matches_name(pattern, name))
     });
-    status
-        .shards
-        .retain(|shard| is_selected(patterns, |pattern| is_match(pattern, &shard.index)));
+    let is_selected = |names: &Vec<&str>| !select_names(patterns, names, true).is_empty();
+    let mut selections = Vec::from_iter(names.iter().map(is_selected)).into_iter();
+    status.shards.retain(|_| selections.next() == Some(true));
     let cluster_health = status.reason.as_ref().map(|_| Health::Yellow);
     let lowest_health = status
         .shards

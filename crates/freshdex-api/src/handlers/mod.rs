@@ -36,9 +36,7 @@ use freshdex_core::service::Index;
 use serde_json::json;
 
 pub use self::lookup::IndexLookup;
-use self::selection::{
-    SelectionOptions, is_single_name, matches_index, parse_patterns, resolve_patterns,
-};
+use self::selection::{SelectionOptions, is_single_name, parse_patterns, resolve_patterns};
 pub use self::waits::run_until_shutdown;
 pub use self::write::{check_write_prefix, commit_batch};
 use crate::access::Role;

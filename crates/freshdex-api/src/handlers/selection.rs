@@ -109,13 +109,13 @@ impl SelectionOptions {
 }
 
 /// Returns the name and the aliases of `index`, as far as the key permits them.
-fn list_permitted_names(index: &Index) -> impl Iterator<Item = &str> {
+pub(super) fn list_permitted_names(index: &Index) -> impl Iterator<Item = &str> {
     let permission = IndexPermission::get_current();
     (index.definition.list_names()).filter(move |name| permission.permits_name(name))
 }
 
 /// Returns whether `pattern` matches the name or an alias of `index`.
-pub(super) fn matches_index(pattern: &str, index: &Index) -> bool {
+fn matches_index(pattern: &str, index: &Index) -> bool {
     list_permitted_names(index).any(|name| matches_name(pattern, name))
 }
 

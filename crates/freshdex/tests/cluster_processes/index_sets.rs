@@ -384,6 +384,13 @@ async fn exclusion_removes_an_index_that_an_alias_has_selected() -> Result<()> {
         );
         let path = format!("/_cat/indices/{expression}?format=json&h=index");
         assert_eq!(client.get_json(&path).await?, json!([{"index": "new"}]));
+        let health = client
+            .get_json(&format!("/_cluster/health/{expression}"))
+            .await?;
+        assert_eq!(
+            health["active_primary_shards"], response["_shards"]["total"],
+            "{expression}"
+        );
     }
     Ok(())
 }
