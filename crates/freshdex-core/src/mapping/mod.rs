@@ -8,7 +8,7 @@ mod new_fields;
 mod options;
 mod properties;
 mod rebuild;
-mod rebuild_settings;
+mod rebuild_body;
 mod rebuild_target;
 mod schema_settings;
 mod settings;

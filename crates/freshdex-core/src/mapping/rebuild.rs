@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::rebuild_settings::remove_unchanged_settings;
+use super::rebuild_body::remove_unchanged_parts;
 use super::rebuild_target::{FieldSources, RebuildTarget};
 use crate::schema::history::{SchemaChange, SchemaVersion};
 use crate::schema::placeholder::FIRST_PLACEHOLDER_ID;
@@ -125,7 +125,7 @@ impl IndexDefinition {
                 self.name
             )));
         }
-        let request_json = &remove_unchanged_settings(self, request_json)?;
+        let request_json = &remove_unchanged_parts(self, request_json)?;
         let target = RebuildTarget::new(self, request_json)?;
         self.schema.add_pending_fields(&target, request_json)?;
         self.schema.rebuild_task = Some(Box::new(RebuildTask {

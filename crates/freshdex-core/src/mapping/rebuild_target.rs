@@ -101,12 +101,13 @@ impl<'a> FieldSources<'a> {
     }
 }
 
+pub(super) fn is_enabled_object(mapping: &JsonValue<'_>) -> bool {
+    matches!(get_type_name(mapping), Ok("object" | "nested")) && !is_disabled(mapping)
+}
+
 /// Replaces each leaf and each disabled object of `mapping` that `update` names, and merges the other objects.
 fn replace_properties<'a>(mapping: &mut JsonValue<'a>, update: JsonValue<'a>) -> Result<()> {
-    let is_object = |mapping: &JsonValue<'_>| {
-        matches!(get_type_name(mapping), Ok("object" | "nested")) && !is_disabled(mapping)
-    };
-    if !is_object(mapping) || !is_object(&update) {
+    if !is_enabled_object(mapping) || !is_enabled_object(&update) {
         *mapping = update;
         return Ok(());
     }
@@ -128,7 +129,7 @@ fn replace_properties<'a>(mapping: &mut JsonValue<'a>, update: JsonValue<'a>) ->
 }
 
 impl RebuildTarget {
-    /// `request_json` is a result of [`super::rebuild_settings::remove_unchanged_settings`].
+    /// `request_json` is a result of [`super::rebuild_body::remove_unchanged_parts`].
     pub fn new(definition: &IndexDefinition, request_json: &str) -> Result<Self> {
         let live = &definition.schema;
         let mut schema = Schema {

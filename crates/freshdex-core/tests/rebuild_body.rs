@@ -1,4 +1,4 @@
-//! Settings that change while a rebuild runs.
+//! Settings and mappings that change while a rebuild runs.
 
 use freshdex_core::mapping::{RebuildAction, SettingsUpdate, parse_index_definition};
 use freshdex_core::schema::rebuild::RebuildOutcome;
@@ -88,4 +88,32 @@ fn rebuild_that_stored_its_whole_body_keeps_a_later_write_block() {
     let completed = complete_rebuild(&update_settings(&running, changes));
     let is_blocked = completed.schema.settings.find_value("blocks.write");
     assert_eq!(is_blocked, Some(true));
+}
+
+#[test]
+fn rebuild_keeps_later_changes_of_the_mapping_that_its_body_repeats() {
+    let create_mappings = |price_type| {
+        json!({"dynamic": true, "_meta": {"revision": 1}, "properties": {
+            "price": {"type": price_type},
+            "seller": {"properties": {"name": {"type": "text", "norms": true}}},
+        }})
+    };
+    let body = json!({"mappings": create_mappings("integer")}).to_string();
+    let definition = parse_index_definition("shop", body.as_bytes()).unwrap();
+    let mut mappings = create_mappings("long");
+    mappings["dynamic"] = json!("true");
+    let action = RebuildAction::Start {
+        task_number: 1,
+        request_json: json!({"mappings": mappings}).to_string(),
+    };
+    let name = json!({"type": "text", "norms": true, "fields": {"raw": {"type": "keyword"}}});
+    let update = json!({"dynamic": "strict", "_meta": {"revision": 2}, "properties": {
+        "seller": {"properties": {"name": name}},
+    }});
+    let running = definition.apply_rebuild_action(&action, 0).unwrap();
+    let completed = complete_rebuild(&running.merge_mappings(&update.to_string()).unwrap());
+    let mut expected = update;
+    expected["properties"]["price"] = json!({"type": "long"});
+    let mappings: Value = serde_json::from_str(&completed.mappings_json).unwrap();
+    assert_eq!(mappings, expected);
 }
