@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshdex_core::catalog::{Access, AliasAction, AliasTable, CatalogChange, resolve_name};
+use freshdex_core::catalog::{
+    Access, AliasAction, AliasTable, CatalogChange, matches_name, resolve_name,
+};
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{IndexDefinition, Result};
 
@@ -62,7 +64,13 @@ impl Coordinator {
                     .iter()
                     .flat_map(|action| table.match_indexes(&action.indexes));
                 let names = BTreeSet::from_iter(matches.flatten());
-                names.into_iter().filter_map(find_id).collect()
+                let is_named = |alias: &str| {
+                    let mut patterns = actions.iter().flat_map(|action| &action.aliases);
+                    patterns.any(|pattern| matches_name(pattern, alias))
+                };
+                let holder_ids = self.list_alias_holders(is_named).map(|index| index.id);
+                let index_ids = names.into_iter().filter_map(find_id).chain(holder_ids);
+                index_ids.collect()
             }
             _ => Vec::new(),
         }
@@ -73,13 +81,16 @@ impl Coordinator {
         if definition.aliases.is_empty() {
             return Vec::new();
         }
-        let is_peer = |index: &&Index| {
-            let mut aliases = index.definition.aliases.keys();
-            index.definition.name != definition.name
-                && aliases.any(|name| definition.aliases.contains_key(name))
-        };
-        let peers = self.state.list_named_indexes().filter(is_peer);
-        peers.map(|index| index.id).collect()
+        (self.list_alias_holders(|alias| definition.aliases.contains_key(alias)))
+            .filter(|index| index.definition.name != definition.name)
+            .map(|index| index.id)
+            .collect()
+    }
+
+    /// A change of an alias can redirect the writes of each index that has it.
+    fn list_alias_holders(&self, is_alias: impl Fn(&str) -> bool) -> impl Iterator<Item = &Index> {
+        (self.state.list_named_indexes())
+            .filter(move |index| index.definition.aliases.keys().any(|name| is_alias(name)))
     }
 
     pub(super) fn find_named_index(&self, name: &str) -> Result<Index> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
 use freshdex_core::ErrorKind;
-use freshdex_core::catalog::CatalogChange;
+use freshdex_core::catalog::{Alias, AliasAction, AliasOperation, CatalogChange};
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::{RebuildAction, SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::OperationKind;
@@ -20,7 +20,7 @@ use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::catalog_versions::{TOPOLOGY, find_coordinator, move_alias};
+use crate::catalog_versions::{ALIAS, TOPOLOGY, find_coordinator, move_alias};
 use crate::{Fixture, SECOND, run_directed};
 
 const INDEX_NAME: &str = "shop";
@@ -141,6 +141,45 @@ fn change_is_acknowledged_only_after_earlier_writes_are_visible() {
             row_count == KEYS.len(),
             "stale answer: {row_count} rows after the change, and more later"
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_move_of_the_write_index_waits_for_the_former_one() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        create_index(fixture, 3).await?;
+        move_alias(&fixture.owner, INDEX_NAME).await?;
+        let alias = Alias {
+            is_write_index: Some(true),
+            ..Alias::default()
+        };
+        let change = CatalogChange::UpdateAliases(vec![AliasAction {
+            indexes: vec![fixture.workload.index.definition.name.clone()],
+            aliases: vec![ALIAS.to_owned()],
+            operation: AliasOperation::Add(alias),
+        }]);
+        let send_change = || {
+            let change = change.clone();
+            (fixture.owner).call_node(|node| async move { node.change_catalog(change).await })
+        };
+        let index = call_node(&fixture.owner, |node| async move {
+            Ok(node.find_index(INDEX_NAME).await?)
+        })
+        .await?;
+        // The index of the workload has only shard 0.
+        (fixture.workload.cluster.store).add_rule(2 * SECOND, |request| {
+            let is_segment_put =
+                request.object_kind == ObjectKind::Segment && request.method == Method::Put;
+            (is_segment_put && request.shard_id > Some(0)).then_some(StoreFault::Hold)
+        });
+        drop((fixture.owner).call_node(|node| write_prices(node, index)));
+        sleep(SECOND / 10).await;
+        drop(send_change());
+        sleep(SECOND / 2).await;
+        send_change().await.context("the node is running")??;
+        let row_count = call_node(&fixture.owner, read_sources).await?.len();
+        ensure!(row_count == KEYS.len(), "stale answer: {row_count} rows");
         Ok(())
     });
 }
