@@ -24,6 +24,8 @@ pub const MAX_WORK_BYTES: usize = 32 << 20;
 /// The work that one element of a collection counts as.
 pub const ELEMENT_WORK_BYTES: usize = 16;
 
+const REPLACEMENT_UNIT: u16 = char::REPLACEMENT_CHARACTER as u16;
+
 pub type Entries<'a> = indexmap::IndexMap<&'a str, Value<'a>, foldhash::fast::RandomState>;
 
 /// The index of a map in the heap, or `None` for [`Value::Source`], and a key.
@@ -189,7 +191,7 @@ impl<'a> Heap<'a> {
 
     pub fn create_string(&self, parts: &[&str]) -> ScriptResult<Value<'a>> {
         self.count_work(parts.iter().map(|part| part.len()).sum())?;
-        let text = &*self.arena.alloc_str(&parts.concat());
+        let mut text = &*self.arena.alloc_str(&parts.concat());
         if parts
             .iter()
             .any(|part| self.find_original_text(part).is_some())
@@ -201,7 +203,16 @@ impl<'a> Heap<'a> {
                 json += &String::from_utf8_lossy(&quoted[1..quoted.len() - 1]);
             }
             self.count_work(json.len())?;
-            self.record_original_text(text, self.arena.alloc_str(&(json + "\"")));
+            let json = &*self.arena.alloc_str(&(json + "\""));
+            // Adjacent halves form a pair again.
+            if self.has_version_5()
+                && let Ok(joined_text) = JsonReader::new(json).read_string()
+            {
+                text = self.arena.alloc_str(&joined_text);
+            }
+            if text.contains(char::REPLACEMENT_CHARACTER) || !self.has_version_5() {
+                self.record_original_text(text, json);
+            }
         }
         Ok(Value::String(text))
     }
@@ -217,6 +228,51 @@ impl<'a> Heap<'a> {
             self.record_original_text(string.expect_string()?, json);
         }
         Ok(string)
+    }
+
+    /// Returns whether U+FFFD may stand for half of a surrogate pair in `text`, and the semantics version tells the two apart.
+    pub fn may_have_surrogate_half(&self, text: &str) -> bool {
+        self.has_version_5() && self.find_original_text(text).is_some()
+    }
+
+    /// Returns the code units that `text` has in Java.
+    pub fn get_utf16_units(&self, text: &str) -> Vec<u16> {
+        let mut units = Vec::from_iter(text.encode_utf16());
+        let Some(json) = self
+            .find_original_text(text)
+            .filter(|_| self.has_version_5())
+        else {
+            return units;
+        };
+        // An escape is one unit, as is the U+FFFD that replaces it.
+        let (mut characters, mut index) = (json[1..json.len() - 1].chars(), 0);
+        while let Some(character) = characters.next() {
+            if character == '\\' && characters.next() == Some('u') {
+                let digits = String::from_iter(characters.by_ref().take(4));
+                if let (Some(unit), Ok(original_unit)) =
+                    (units.get_mut(index), u16::from_str_radix(&digits, 16))
+                {
+                    *unit = original_unit;
+                }
+            }
+            index += character.len_utf16();
+        }
+        units
+    }
+
+    /// Returns the string `result`, which has each U+FFFD of `text` in the same order, with the halves that they stand for.
+    pub fn restore_surrogate_halves(&self, text: &str, result: &str) -> ScriptResult<Value<'a>> {
+        if !self.may_have_surrogate_half(text) {
+            return self.create_string(&[result]);
+        }
+        let mut original_units = (text.encode_utf16().zip(self.get_utf16_units(text))).filter_map(
+            |(unit, original_unit)| (unit == REPLACEMENT_UNIT).then_some(original_unit),
+        );
+        let units = result.encode_utf16().map(|unit| match unit {
+            REPLACEMENT_UNIT => original_units.next().unwrap_or(unit),
+            _ => unit,
+        });
+        self.create_utf16_string(&Vec::from_iter(units))
     }
 
     fn record_original_text(&self, text: &'a str, json: &'a str) {
@@ -345,7 +401,13 @@ impl<'a> Heap<'a> {
         match (left, right) {
             (Value::String(left), Value::String(right)) => {
                 self.count_work(left.len().min(right.len()))?;
-                Ok(left == right)
+                let has_halves = || {
+                    [left, right]
+                        .iter()
+                        .any(|text| self.may_have_surrogate_half(text))
+                };
+                Ok(left == right
+                    && (!has_halves() || self.get_utf16_units(left) == self.get_utf16_units(right)))
             }
             (Value::Entry(left), Value::Entry(right)) if self.has_version_5() => {
                 self.are_entries_equal([left, right], depth)

@@ -29,6 +29,7 @@ mod syntax;
 mod upgrade_hazards;
 mod value;
 mod version_3;
+mod version_5_guard;
 mod views;
 
 pub use code::ScriptCall;

@@ -498,6 +498,34 @@ impl<'a> Run<'_, 'a> {
         })
     }
 
+    /// Searches `receiver` for a `pattern` that is not empty, and that can match half of a surrogate pair.
+    fn search_utf16_units(
+        &self,
+        receiver: Value<'a>,
+        method: Method,
+        pattern: &str,
+    ) -> ScriptResult<Value<'a>> {
+        let [units, pattern] =
+            [receiver.expect_string()?, pattern].map(|text| self.heap.get_utf16_units(text));
+        let find_pattern = || {
+            self.heap
+                .count_work(units.len().saturating_mul(pattern.len()))?;
+            Ok(units
+                .windows(pattern.len())
+                .position(|window| window == pattern))
+        };
+        self.heap.count_work(pattern.len())?;
+        match method {
+            Method::Contains => find_pattern().map(|index| Value::Boolean(index.is_some())),
+            Method::IndexOf => {
+                find_pattern().map(|index| Value::Int(index.map_or(-1, |index| index as i32)))
+            }
+            Method::StartsWith => Ok(Value::Boolean(units.starts_with(&pattern))),
+            Method::EndsWith => Ok(Value::Boolean(units.ends_with(&pattern))),
+            _ => Err(create_method_error(receiver, method)),
+        }
+    }
+
     /// Lengths and comparisons are in UTF-16 code units, as in Java.
     fn call_string_method(
         &self,
@@ -508,6 +536,14 @@ impl<'a> Run<'_, 'a> {
         let text = self.heap.read_string(receiver)?;
         let read_argument = || self.heap.read_string(argument);
         let count_units = |text: &str| text.encode_utf16().count() as i32;
+        if let Value::String(other) = argument
+            && (self.heap.may_have_surrogate_half(other)
+                || (self.heap.may_have_surrogate_half(text)
+                    && other.contains(char::REPLACEMENT_CHARACTER)))
+            && method != Method::CompareTo
+        {
+            return self.search_utf16_units(receiver, method, other);
+        }
         Ok(match method {
             Method::Length => Value::Int(count_units(text)),
             Method::IsEmpty => Value::Boolean(text.is_empty()),
@@ -520,7 +556,9 @@ impl<'a> Run<'_, 'a> {
             ),
             Method::CompareTo => {
                 let other = read_argument()?;
-                let mut pairs = text.encode_utf16().zip(other.encode_utf16());
+                let [left_units, right_units] =
+                    [text, other].map(|text| self.heap.get_utf16_units(text));
+                let mut pairs = left_units.into_iter().zip(right_units);
                 Value::Int(match pairs.find(|(left, right)| left != right) {
                     Some((left, right)) => i32::from(left) - i32::from(right),
                     None => count_units(text) - count_units(other),

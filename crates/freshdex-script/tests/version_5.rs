@@ -2,6 +2,7 @@
 
 use bumpalo::Bump;
 use freshdex_core::Schema;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::SemanticsVersion::{self, V4, V5};
 use freshdex_script::{Interpreter, RowMetadata, Script};
 use serde_json::{Value, json};
@@ -34,6 +35,10 @@ fn check_cases(cases: &[(&str, Value, Value)]) {
     for (text, expected, released) in cases {
         assert_eq!(&compute_result(text, V4), released, "version 4: {text}");
         assert_eq!(&compute_result(text, V5), expected, "version 5: {text}");
+        assert!(
+            expected == released || needs_version_5(text),
+            "accepted during an upgrade: {text}"
+        );
     }
 }
 
@@ -298,5 +303,129 @@ fn invalid_operand_of_nested_casts_is_parsed_once() {
     for level in ["(Long)[", "(Object) - ", "(Set) ++ "] {
         let text = format!("$.r = {} 1 +", level.repeat(30));
         assert!(compute_members(&text, V5).is_err(), "{text}");
+    }
+}
+
+/// The expected values are those of OpenSearch 3.5.
+#[test]
+fn string_methods_keep_half_of_a_surrogate_pair() {
+    for (text, expected) in [
+        (
+            "$.r = h.toUpperCase() + t.substring(1).toLowerCase()",
+            json!("🔥 sale"),
+        ),
+        ("$.r = (h + t.substring(1)).trim()", json!("🔥 Sale")),
+        (
+            "$.r = h.trim() + t.substring(1).replace('Sale', '\"x').substring(0, 4)",
+            json!("🔥 \"x"),
+        ),
+        (
+            "$.r = [h + t.substring(1) == t, h == t.substring(1, 2), h == '🔥'.substring(0, 1)]",
+            json!([true, false, true]),
+        ),
+        (
+            "$.r = [t.startsWith(h), t.contains(h), t.endsWith(h), t.indexOf(t.substring(1))]",
+            json!([true, true, false, 1]),
+        ),
+        (
+            "$.r = [h.hashCode(), h.compareTo(t), h.contains('a')]",
+            json!([0xd83d, -6, false]),
+        ),
+    ] {
+        let text = format!("def t = '🔥 Sale'; def h = t.substring(0, 1); {text}");
+        assert_eq!(compute_result(&text, V5), expected, "{text}");
+    }
+    for text in [
+        "t.replace(h, 'x')",
+        "t.replace('S', h)",
+        "h.splitOnToken(',')",
+        "h.equalsIgnoreCase(h)",
+    ] {
+        let text = format!("def t = '🔥 Sale'; def h = t.substring(0, 1); $.r = {text}");
+        assert!(
+            compute_members(&text, V5)
+                .unwrap_err()
+                .contains("surrogate pair"),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn extreme_arguments_have_the_results_of_java() {
+    check_cases(&[
+        (
+            "$.r = [Math.pow(1, 0.0 / 0), Math.pow(-1, 1.0 / 0)]",
+            json!(["NaN", "NaN"]),
+            json!([1.0, 1.0]),
+        ),
+        (
+            "$.r = [Long.MAX_VALUE, 1].stream().mapToLong(x -> x).average().getAsDouble() < 0",
+            json!(true),
+            json!(false),
+        ),
+        (
+            "$.r = []; $.l.stream().filter(x -> $.r.add(x)).sorted().map(x -> x).limit(0).findFirst()",
+            json!([3, 1, 2]),
+            json!([3, 1, 2]),
+        ),
+    ]);
+    let reason = compute_members("int n; $.l.forEach(x -> n += x)", V5).unwrap_err();
+    assert!(reason.contains("read-only"), "{reason}");
+}
+
+fn needs_version_5(text: &str) -> bool {
+    let script = Script::compile_text(&text.replace('$', "ctx._source")).unwrap();
+    let find_requirement = |version| script.upgrade_hazards.find_unmet_requirement(version, "{}");
+    assert_eq!(find_requirement(ClusterVersion::V5), None);
+    find_requirement(ClusterVersion::V4).is_some()
+}
+
+#[test]
+fn upgrade_refuses_other_uses_of_changed_values() {
+    for text in [
+        "def s = $; s.m.values().removeIf(v -> s.m.size() > 2)",
+        "$.l = $.l.each(x -> x)",
+        "def es = new ArrayList($.m.entrySet()); $.m.compute('A', (k, v) -> null); $.r = es[0].value",
+        "for (e in $.m.entrySet()) { $.m.merge('B', 1, (a, b) -> null); $.r = e.value }",
+        "def m = ['a': 1]; m.entrySet().forEach(e -> e.setValue(e)); $.r = '' + m",
+        "def m = ['a': 1]; for (e in m.entrySet()) { def copy = e; m[e.key] = copy }",
+        "def f(def x) { x } for (e in $.m.entrySet()) { e.setValue(f(e)) }",
+        "void f(def m) { m.clear() } for (e in $.m.entrySet()) { f($.m); $.r = e.value }",
+        "$.r = $.count > 1 ? $.m.keySet() : null; $.m.clear()",
+        "$.m.forEach((k, v) -> $.m.C = v + 1)",
+        "$.r = 'a,b'.splitOnToken(',') instanceof List",
+    ] {
+        assert!(needs_version_5(text), "{text}");
+    }
+}
+
+#[test]
+fn upgrade_accepts_ordinary_scripts() {
+    for text in [
+        "for (v in $.v) { if (v.sku == params.sku) { v.stock = params.stock } }",
+        "if ($.versions == null) { $.versions = [:] } def seen = $.versions; def newer = [:]; \
+         for (field in $.m.keySet()) { if (2 > seen.getOrDefault(field, -1)) { newer[field] = $.m[field]; seen[field] = 2 } } \
+         if (newer.isEmpty()) { ctx.op = 'noop' } else { $.putAll(newer) }",
+        "for (e in $.m.entrySet()) { if (e.value > 1) { $.n[e.getKey()] += e.getValue() } } for (x in $.l) { $.r = x }",
+        "for (e in $.m.entrySet()) { e.setValue(e.value * 2) }",
+        "for (k in $.m.keySet()) { $.m.remove(k) }",
+        "def sum = 0; for (v in $.m.values()) { sum += v; $.count += v } $.r = sum",
+        "for (v in ['a': $.n].values()) { v.A = 0 }",
+        "$.v.forEach(v -> v.price = 0); $.m.forEach((k, v) -> $[k] = v)",
+        "$.m.entrySet().removeIf(e -> e.value == null || e.key == 'A'); $.l.removeIf(x -> x == $.count)",
+        "$.r = $.l.stream().filter(x -> x > 1 && x < $.count).sorted().collect(Collectors.toList())",
+        "def o = $.l.stream().filter(x -> x > 1).findFirst(); if (o.isPresent()) { $.r = o.get() }",
+        "$.r = new ArrayList($.l.subList(0, 2)); $.q = new ArrayList($.m.keySet())",
+        "def parts = 'a,b'.splitOnToken(','); $.r = [parts[0], parts.length]; for (p in parts) { $.e.add(p) }",
+        "$.r = Math.pow($.count, 2)",
+        "$.l.replaceAll(x -> x * 2); $.r = $.l.stream().mapToDouble(x -> x).min().orElse(0.0)",
+    ] {
+        assert!(!needs_version_5(text), "{text}");
+        assert_eq!(
+            compute_members(text, V4).unwrap(),
+            compute_members(text, V5).unwrap(),
+            "{text}"
+        );
     }
 }

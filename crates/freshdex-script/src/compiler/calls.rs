@@ -144,10 +144,8 @@ impl<'a> Compiler<'a> {
         for argument in arguments {
             match argument {
                 Expression::Lambda(parameters, body) if parameters.len() <= 2 => {
-                    let first_writable_slot = self.first_writable_slot;
-                    if builtin.is_stream_step() && name != "findAll" {
-                        self.first_writable_slot = self.locals.len();
-                    }
+                    let first_writable_slot =
+                        std::mem::replace(&mut self.first_writable_slot, self.locals.len());
                     let body = self.capture_body(parameters, Some(Type::Def), body)?;
                     self.first_writable_slot = first_writable_slot;
                     let parameter_count = parameters.len() as u8;

@@ -55,7 +55,6 @@ impl<'a> Compiler<'a> {
         use Instruction::{Binary, Call, Cast, Convert, Int, Invoke, LoadLocal, Pop, StoreLocal};
         let local_count = self.locals.len();
         self.compile_expression(list, Inferred)?;
-        self.script.upgrade_hazards.record_loop(name, list);
         let list = self.declare_local("", Type::List)?;
         let length = self.declare_local("", Type::Int)?;
         let index = self.declare_local("", Type::Int)?;

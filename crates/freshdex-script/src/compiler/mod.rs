@@ -99,6 +99,9 @@ impl Script {
             script.code.splice(..0, instruction);
             script.element_paths = paths;
         }
+        if kind == ScriptKind::Update {
+            script.upgrade_hazards.record_code(&script.code);
+        }
         script.needs_version_4 =
             list_instructions(&script.code).any(|(instruction, _)| instruction.needs_version_4());
         Ok(script)
@@ -130,7 +133,7 @@ struct Compiler<'a> {
     is_in_loop: bool,
     /// The variables in scope, by slot.
     locals: Vec<(&'a str, Type)>,
-    /// The lower slots are captured by the lambda of a stream's step, which gets a copy of them.
+    /// The lower slots are captured by the current lambda, which cannot assign them.
     first_writable_slot: usize,
     /// The writes that are no statements, and that a condition can therefore skip.
     nested_write_count: usize,
@@ -638,7 +641,7 @@ impl<'a> Compiler<'a> {
         let (slot, declared) = self.find_local(name)?;
         if usize::from(slot) < self.first_writable_slot {
             return Err(create_argument_error(format!(
-                "variable [{name:.100}] is read-only in the lambda of a stream's step"
+                "variable [{name:.100}] is read-only in a lambda; use a loop"
             )));
         }
         if assignment.returns_old_value {

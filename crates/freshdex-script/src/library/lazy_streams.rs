@@ -106,6 +106,14 @@ impl<'run, 'a> Run<'run, 'a> {
                 {
                     return self.create_optional(Some(nan), element_type);
                 }
+                if (builtin, input_type) == (Average, Type::Long) && !elements.is_empty() {
+                    let add_long = |sum: i64, element: &Value<'a>| {
+                        element.expect_long().map(|long| sum.wrapping_add(long))
+                    };
+                    let average =
+                        elements.iter().try_fold(0, add_long)? as f64 / elements.len() as f64;
+                    return self.create_optional(Some(Value::Double(average)), element_type);
+                }
                 let list = self.create_counted_list(elements, Origin::Stream(input_type))?;
                 let result = self.invoke_stream_method(builtin, &[list, argument])?;
                 match builtin {
@@ -180,6 +188,15 @@ impl<'run, 'a> Run<'run, 'a> {
         Ok(true)
     }
 
+    /// Returns the list of the elements that the `sorted` `step` yields.
+    fn sort_input(&mut self, step: StreamStep<'a>) -> ScriptResult<Value<'a>> {
+        let mut elements = self.collect_elements(step.input)?;
+        self.run_with_captures(step.captured_list, |run| {
+            run.sort_elements(&mut elements, step.argument)
+        })?;
+        self.create_counted_list(elements, Origin::ReadOnly)
+    }
+
     fn run_step(&mut self, step: StreamStep<'a>, sink: Sink<'_, 'run, 'a>) -> ScriptResult<bool> {
         use Builtin::*;
         let (mut input, mut remaining_count) = (step.input, 0);
@@ -190,16 +207,20 @@ impl<'run, 'a> Run<'run, 'a> {
                 let list = self.create_counted_list(Vec::new(), Origin::Script)?;
                 distinct_list = list.expect_list()?;
             }
-            Sorted => {
-                let mut elements = self.collect_elements(input)?;
-                self.run_with_captures(step.captured_list, |run| {
-                    run.sort_elements(&mut elements, step.argument)
-                })?;
-                input = self.create_counted_list(elements, Origin::ReadOnly)?;
-            }
+            Sorted => input = self.sort_input(step)?,
             _ => {}
         }
         if step.builtin == Limit && remaining_count == 0 {
+            // `sorted` reads all its input before a later step can refuse an element.
+            while let Value::Stream(stream) = input {
+                self.heap.count_work(ELEMENT_WORK_BYTES)?;
+                let earlier_step = self.heap.stream_steps[stream];
+                if earlier_step.builtin == Sorted {
+                    self.sort_input(earlier_step)?;
+                    break;
+                }
+                input = earlier_step.input;
+            }
             return Ok(true);
         }
         let mut accepts_more = true;

@@ -113,6 +113,15 @@ impl<'a> Run<'_, 'a> {
             for (index, &operand) in operands.iter().enumerate() {
                 arguments[index] = convert_argument(builtin, index, operand)?;
             }
+            // Unlike C, Java has no result for a base of magnitude 1 with an exponent that is not finite.
+            let [base, exponent, ..] = arguments;
+            if builtin == Pow
+                && base.abs() == 1.0
+                && !exponent.is_finite()
+                && self.heap.has_version_5()
+            {
+                return Ok(Value::Double(f64::NAN));
+            }
             return Ok(Value::Double(function(&arguments)));
         }
         match (builtin, operands) {

@@ -10,7 +10,7 @@ use super::create_receiver_error;
 use crate::builtin::Builtin;
 use crate::heap::{ELEMENT_WORK_BYTES, Origin};
 use crate::interpreter::Run;
-use crate::value::{ScriptResult, Value};
+use crate::value::{ScriptResult, Value, create_argument_error};
 
 type TextParts<'a> = SmallVec<[Cow<'a, str>; 2]>;
 /// A stack of the values that remain to be formatted, each with its depth.
@@ -100,10 +100,11 @@ impl<'a> Run<'_, 'a> {
             (_, &[receiver @ Value::String(_), ..]) => self.heap.read_string(receiver)?,
             _ => return Err(create_receiver_error(operands[0], builtin)),
         };
+        self.check_surrogate_halves(builtin, text, &operands[1..])?;
         let read_argument = |index: usize| self.heap.read_string(operands[index]);
         let result = match builtin {
             Substring => {
-                let units = Vec::from_iter(text.encode_utf16());
+                let units = self.heap.get_utf16_units(text);
                 let end = operands
                     .get(2)
                     .copied()
@@ -149,10 +150,37 @@ impl<'a> Run<'_, 'a> {
             _ => {
                 let add_unit =
                     |hash: i32, unit: u16| hash.wrapping_mul(31).wrapping_add(unit.into());
-                return Ok(Value::Int(text.encode_utf16().fold(0, add_unit)));
+                return Ok(Value::Int(
+                    self.heap
+                        .get_utf16_units(text)
+                        .into_iter()
+                        .fold(0, add_unit),
+                ));
             }
         };
-        self.heap.create_string(&[&result])
+        self.heap.restore_surrogate_halves(text, &result)
+    }
+
+    /// Fails if the result of a method of `text` depends on which half of a surrogate pair a U+FFFD stands for. The other
+    /// uses of these methods neither add nor remove a U+FFFD.
+    fn check_surrogate_halves(
+        &self,
+        builtin: Builtin,
+        text: &str,
+        arguments: &[Value<'a>],
+    ) -> ScriptResult<()> {
+        let has_half = self.heap.may_have_surrogate_half(text);
+        let is_affected = |argument: &Value<'a>| {
+            matches!(argument, Value::String(argument) if self.heap.may_have_surrogate_half(argument)
+                || (has_half && argument.contains(char::REPLACEMENT_CHARACTER)))
+        };
+        if (has_half && builtin == Builtin::SplitOnToken) || arguments.iter().any(is_affected) {
+            return Err(create_argument_error(format!(
+                "[{}] does not support this use of a string with half of a surrogate pair",
+                builtin.get_name()
+            )));
+        }
+        Ok(())
     }
 
     fn join_elements(&self, list: Value<'a>, separator: Value<'a>) -> ScriptResult<Value<'a>> {
