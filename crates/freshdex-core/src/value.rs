@@ -11,6 +11,7 @@ mod options;
 mod pending;
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,22 @@ impl FieldValue<'_> {
             Self::Vector(vector) => FieldValue::Vector(Cow::Owned(vector.into_owned())),
         }
     }
+}
+
+/// The JSON numbers that the format of a `date` can read as years.
+pub const YEAR_NUMBERS: RangeInclusive<i64> = 1000..=9999;
+
+/// From [`SemanticsVersion::V5`] on, a `date` reads one of [`YEAR_NUMBERS`] like the string of its digits. Its indexed
+/// value then need not reproduce the source `value`.
+#[inline]
+pub fn may_read_as_year(
+    field: &Field,
+    value: SourceValue<'_>,
+    semantics: SemanticsVersion,
+) -> bool {
+    matches!(value, SourceValue::Integer(integer) if YEAR_NUMBERS.contains(&integer))
+        && field.kind == FieldKind::Date
+        && semantics >= SemanticsVersion::V5
 }
 
 /// Coerces the value of a mapped member and passes each value of each of its fields to `sink`, in document order.
@@ -144,7 +161,7 @@ fn extract_member_values<'a>(
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
             (SourceValue::Integer(integer), FieldKind::Long | FieldKind::Date)
-                if !field.converts_integers() =>
+                if !field.converts_integers() && !may_read_as_year(field, value, semantics) =>
             {
                 Ok(Some(FieldValue::Integer(integer)))
             }
@@ -430,7 +447,7 @@ fn extract_json_values<'a>(
         JsonValue::Null => {
             for input in tree.list_leaves(depth) {
                 let field = schema.get_field(input.field_id);
-                let value = coerce_null_value(field, sink.budget);
+                let value = coerce_null_value(field, semantics, sink.budget);
                 sink.push_coerced(schema, input.field_id, value)?;
             }
             return Ok(false);
@@ -523,13 +540,16 @@ fn coerce_source_string<'a>(
 ) -> Result<Option<FieldValue<'a>>> {
     let is_empty = text.is_empty();
     match coerce_string(field, text, semantics)? {
-        None if is_empty && semantics >= SemanticsVersion::V3 => coerce_null_value(field, budget),
+        None if is_empty && semantics >= SemanticsVersion::V3 => {
+            coerce_null_value(field, semantics, budget)
+        }
         value => Ok(value),
     }
 }
 
 fn coerce_null_value<'a>(
     field: &Field,
+    semantics: SemanticsVersion,
     budget: &mut ValueBudget,
 ) -> Result<Option<FieldValue<'a>>> {
     budget.charge_value(field.null_value.as_ref().map_or(0, String::len), 1)?;
@@ -537,7 +557,7 @@ fn coerce_null_value<'a>(
         return Ok(None);
     };
     let value = JsonValue::parse_text(json)?;
-    Ok(coerce_scalar(field, &value)?.map(FieldValue::into_owned))
+    Ok(coerce_versioned_scalar(field, &value, semantics)?.map(FieldValue::into_owned))
 }
 
 fn coerce_integer<'a>(
@@ -563,6 +583,12 @@ fn coerce_date_number<'a>(
 ) -> Result<FieldValue<'a>> {
     let millis = match semantics {
         SemanticsVersion::V1 => parse_integer_through_float(text),
+        _ if text.len() == 4
+            && let Ok(integer) = text.parse()
+            && may_read_as_year(field, SourceValue::Integer(integer), semantics) =>
+        {
+            field.get_date_format().parse_text(text, Rounding::Down)
+        }
         _ => field.get_date_format().parse_number(text, Rounding::Down),
     };
     millis
@@ -575,15 +601,25 @@ pub fn coerce_scalar<'a>(
     field: &Field,
     value: &'a JsonValue<'_>,
 ) -> Result<Option<FieldValue<'a>>> {
+    coerce_versioned_scalar(field, value, SemanticsVersion::CURRENT)
+}
+
+/// Like [`coerce_scalar`], for a logged operation. Each `semantics` up to [`SemanticsVersion::V4`] gives the same result.
+pub fn coerce_versioned_scalar<'a>(
+    field: &Field,
+    value: &'a JsonValue<'_>,
+    semantics: SemanticsVersion,
+) -> Result<Option<FieldValue<'a>>> {
+    let semantics = semantics.max(SemanticsVersion::V4);
     if field.kind == FieldKind::GeoPoint {
         return coerce_point(field, value);
     }
     let text = value.expect_text(&field.name)?;
     match (value, field.kind) {
         (JsonValue::Number(_), FieldKind::Date) => {
-            coerce_date_number(field, text, SemanticsVersion::CURRENT).map(Some)
+            coerce_date_number(field, text, semantics).map(Some)
         }
-        _ => coerce_text(field, text.into()),
+        _ => coerce_string(field, text.into(), semantics),
     }
 }
 

@@ -22,11 +22,7 @@ impl Progress {
             Ok(OperationStatus::Created) => self.created += 1,
             // A script's delete has no condition on the destination's row, so a missing one is no conflict.
             Ok(OperationStatus::NotFound) if change.destination.is_some() => self.deleted += 1,
-            Err(error)
-                if error.status == StatusCode::NOT_FOUND
-                    && (change.destination.as_ref())
-                        .is_some_and(|destination| !destination.has_external_versions()) =>
-            {
+            Err(error) if error.status == StatusCode::NOT_FOUND && change.destination.is_some() => {
                 self.deleted += 1
             }
             Ok(_) => self.updated += 1,

@@ -67,10 +67,6 @@ impl Destination {
         self.action == Action::Create || self.version_type.is_some()
     }
 
-    pub fn has_external_versions(&self) -> bool {
-        self.version_type.is_some()
-    }
-
     /// Returns the write that copies `document`, or `None` if the script with this `effect` skips it.
     pub fn create_edit(
         &self,
@@ -83,6 +79,11 @@ impl Destination {
             Some(("index", effect)) => {
                 let new_json = decode_text(&effect.create_source(source_json)?)?.to_owned();
                 Edit::new(document, self.action, new_json)
+            }
+            // OpenSearch sends such a delete with an internal version, which is invalid.
+            Some(("delete", _)) if self.version_type.is_some() => {
+                let reason = "[ctx.op = 'delete'] needs [version_type: internal] in [dest]";
+                return Err(Error::invalid_request(reason).into());
             }
             Some(("delete", _)) => Edit::new(document, Action::Delete, String::new()),
             Some(("noop", _)) => return Ok(None),

@@ -25,7 +25,16 @@ use crate::metrics::RequestClass;
 /// This many values of a `terms` query on a text field form one clause.
 const TEXT_VALUES_PER_CLAUSE: usize = 128;
 
-pub(super) fn create_range(
+/// Returns whether `field` takes a value from each scalar of a row. Any other type can omit one, by `ignore_above`,
+/// `ignore_malformed` or as an empty string.
+fn indexes_every_value(field: &Field) -> bool {
+    matches!(
+        field.kind,
+        FieldKind::Keyword { ignore_above: None } | FieldKind::Text { .. }
+    ) && field.get_options().completion.is_none()
+}
+
+fn create_range(
     field_id: FieldId,
     lower: Option<Bound<Scalar>>,
     upper: Option<Bound<Scalar>>,
@@ -109,26 +118,29 @@ impl QueryParser<'_> {
             return Ok(create_range(field_id, Some(lower), Some(upper)));
         }
         let year = convert_year_number(field, field.get_date_format(), value);
+        self.year_number_fields
+            .extend(year.is_some().then_some(field_id));
         let value = year.as_ref().unwrap_or(value);
-        let query = match OperandParser::new(field, self.clock).parse_operand(value)? {
-            Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
-                field_id,
-                values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
+        Ok(
+            match OperandParser::new(field, self.clock).parse_operand(value)? {
+                Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
+                    field_id,
+                    values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
+                },
+                Operand::Exact(scalar) => Query::Terms {
+                    field_id,
+                    values: vec![scalar],
+                },
+                Operand::Integers { first, last } => {
+                    let to_bound = |integer| {
+                        i64::try_from(integer)
+                            .ok()
+                            .map(|integer| Bound::Included(Scalar::Integer(integer)))
+                    };
+                    create_range(field_id, to_bound(first), to_bound(last))
+                }
             },
-            Operand::Exact(scalar) => Query::Terms {
-                field_id,
-                values: vec![scalar],
-            },
-            Operand::Integers { first, last } => {
-                let to_bound = |integer| {
-                    i64::try_from(integer)
-                        .ok()
-                        .map(|integer| Bound::Included(Scalar::Integer(integer)))
-                };
-                create_range(field_id, to_bound(first), to_bound(last))
-            }
-        };
-        Ok(self.match_year_numbers(field, query, year.is_some()))
+        )
     }
 
     pub(super) fn parse_terms(&mut self, body: &JsonValue<'_>) -> Result<Query> {
@@ -198,7 +210,6 @@ impl QueryParser<'_> {
         if let Some(format) = &format {
             operands.dates.format = format;
         }
-        let mut has_year_number = false;
         let mut take_bound = |is_lower, keys: [&str; 4]| -> Result<_> {
             let [inclusive_key, exclusive_key, legacy_key, legacy_flag_key] = keys;
             options.take_hints(&keys);
@@ -227,7 +238,8 @@ impl QueryParser<'_> {
                 self.overridden_bound_field = Some(name.to_owned());
             }
             let year = convert_year_number(field, operands.dates.format, bound);
-            has_year_number |= year.is_some();
+            self.year_number_fields
+                .extend(year.is_some().then_some(field_id));
             let bound = year.as_ref().unwrap_or(bound);
             Ok(match bound {
                 JsonValue::Null => Some(Bound::Unbounded),
@@ -242,8 +254,7 @@ impl QueryParser<'_> {
         };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;
-        let query = create_range(field_id, lower, upper);
-        options.finish_query(self.match_year_numbers(field, query, has_year_number))
+        options.finish_query(create_range(field_id, lower, upper))
     }
 
     pub(super) fn parse_ids(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -288,19 +299,25 @@ impl QueryParser<'_> {
             .is_none_or(|id| is_completion(self.schema.get_field(id)))
         {
             let child_pattern = format!("{name}.*");
-            let (mut skipped_names, mut parent_names) = (Vec::new(), BTreeSet::new());
+            let (mut skipped_fields, mut parent_names) = (Vec::new(), BTreeSet::new());
             for (field_id, field) in (0..).zip(&self.schema.fields).filter(|(_, field)| {
                 matches_wildcard(name, &field.name) || matches_wildcard(&child_pattern, &field.name)
             }) {
                 if is_searchable(field) || is_completion(field) {
                     clauses.push(Query::Exists { field_id });
-                    parent_names.extend(field.name.rsplit_once('.').map(|(parent, _)| parent));
+                    if indexes_every_value(field) {
+                        parent_names.extend(field.name.rsplit_once('.').map(|(parent, _)| parent));
+                    }
                 } else if !field.is_hidden() {
-                    skipped_names.push(field.name.as_str());
+                    skipped_fields.push(field);
                 }
             }
-            // A searchable multi-field stands for its parent.
-            skipped_names.retain(|name| !parent_names.contains(name));
+            // A multi-field stands for its parent only if it has a value whenever that has one.
+            skipped_fields.retain(|field| {
+                field.null_value.is_some() || !parent_names.contains(field.name.as_str())
+            });
+            let skipped_names =
+                Vec::from_iter(skipped_fields.iter().map(|field| field.name.as_str()));
             self.check_skipped_fields(name, &skipped_names)?;
             self.field_patterns.extend([name.to_owned(), child_pattern]);
             self.count_clauses(clauses.len())?;

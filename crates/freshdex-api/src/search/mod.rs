@@ -34,7 +34,7 @@ mod suggest;
 mod text_query;
 mod token_graph;
 mod vector_query;
-mod year_numbers;
+pub(crate) mod year_numbers;
 
 pub use common_cursor::IndexSet;
 pub use fields::{FieldOptions, filter_source};

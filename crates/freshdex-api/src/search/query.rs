@@ -50,6 +50,8 @@ pub(super) struct QueryParser<'a> {
     pub searches_all_fields: bool,
     /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
     pub overridden_bound_field: Option<String>,
+    /// The `date` fields that a clause compares with a year as a JSON number.
+    pub year_number_fields: std::collections::BTreeSet<FieldId>,
     /// The mappings of `scope`, once a clause has needed them.
     pub mappings: std::cell::OnceCell<Result<JsonValue<'a>>>,
 }
@@ -244,6 +246,7 @@ impl<'a> QueryParser<'a> {
             field_patterns: Vec::new(),
             searches_all_fields: false,
             overridden_bound_field: None,
+            year_number_fields: Default::default(),
             mappings: Default::default(),
         }
     }

@@ -44,6 +44,8 @@ pub struct Search {
     pub(crate) searches_all_fields: bool,
     /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
     pub(crate) overridden_bound_field: Option<String>,
+    /// The `date` fields that a clause compares with a year as a JSON number.
+    pub(crate) year_number_fields: std::collections::BTreeSet<freshdex_core::FieldId>,
     /// A part of the request that needs cluster version 4.
     pub(crate) version_4_feature: Option<&'static str>,
     /// The stored search pipeline that is yet to be applied.
@@ -317,6 +319,7 @@ impl Search {
             field_patterns: Vec::new(),
             searches_all_fields: false,
             overridden_bound_field: None,
+            year_number_fields: Default::default(),
             version_4_feature: None,
             pipeline_name: None,
             index_names: Vec::new(),
@@ -329,6 +332,7 @@ impl Search {
         self.field_patterns = parser.field_patterns;
         self.searches_all_fields = parser.searches_all_fields;
         self.overridden_bound_field = parser.overridden_bound_field;
+        self.year_number_fields = parser.year_number_fields;
         self.index_names = parser.index_names;
         let has_script_sort =
             (self.request.sort.iter()).any(|key| matches!(key.target, SortTarget::Script { .. }));

@@ -13,6 +13,7 @@ use freshdex_core::operation::{
 use freshdex_core::schema::MemberId;
 use freshdex_core::value::{
     FieldValue, check_pending_values, extract_charged_fitting_values, extract_charged_values,
+    may_read_as_year,
 };
 use freshdex_core::value_budget::ValueBudget;
 use freshdex_core::{Error, FieldId, Result, RowId};
@@ -377,7 +378,9 @@ impl<'a> RowChange<'a> {
         self.value_members.truncate(first_index);
         self.value_members.resize(self.values.len(), member_id);
         let reproduces_value = |mirror_id| {
-            is_mirrored(schema.get_field(mirror_id).kind, value)
+            let field = schema.get_field(mirror_id);
+            is_mirrored(field.kind, value)
+                && !may_read_as_year(field, value, self.semantics)
                 && self.values[first_index..]
                     .iter()
                     .any(|(field_id, _)| *field_id == mirror_id)

@@ -17,7 +17,7 @@ use freshdex_core::schema::nested::{ChildPatch, TaggedIndex, get_links_id, get_v
 use freshdex_core::schema::{FieldKind, MemberId};
 use freshdex_core::search::SourceFilter;
 use freshdex_core::value::nested::{has_fractions, write_plain_value};
-use freshdex_core::value::{FieldValue, coerce_scalar};
+use freshdex_core::value::{FieldValue, coerce_versioned_scalar};
 use freshdex_core::{FieldId, Result, RowId};
 use freshdex_row::{KeyState, Resolution, RowReader};
 use freshdex_script::{KeyedLoop, ScriptCall};
@@ -195,9 +195,13 @@ impl<'a> Projection<'a> {
         let field = row.context.definition.schema.get_field(field_id);
         let values = ChildValues::read_row(row.view, field_id, self.row_id);
         let value_index = values.find_plain_value(child_index)?;
-        let value = coerce_scalar(field, &JsonValue::parse_text(text).ok()?)
-            .ok()??
-            .into_owned();
+        let value = coerce_versioned_scalar(
+            field,
+            &JsonValue::parse_text(text).ok()?,
+            row.context.semantics,
+        )
+        .ok()??
+        .into_owned();
         let fraction = text.split_once('.').filter(|_| has_fractions(field.kind));
         let fraction_length =
             fraction.map_or(0, |(_, digits)| digits.len().min(MAX_VALUE_BYTES) as u8);

@@ -8,7 +8,7 @@ use freshdex_core::operation::{
     MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
 };
 use freshdex_core::schema::nested::TaggedIndex;
-use freshdex_core::value::{FieldValue, is_object};
+use freshdex_core::value::{FieldValue, is_object, may_read_as_year};
 use freshdex_core::{Result, RowId};
 use freshdex_row::{is_same_value, measure_source};
 use smallvec::SmallVec;
@@ -177,6 +177,14 @@ impl IntegerPatch {
         let Some(DirectTarget::Integer(attribute_id)) = member.direct_target else {
             return None;
         };
+        let field = (row.context.definition.schema).get_field(member.mirror_field?);
+        if may_read_as_year(
+            field,
+            SourceValue::Integer(new_value),
+            row.context.semantics,
+        ) {
+            return None;
+        }
         let old_value = row.view.get_attribute(attribute_id).get_cell(row_id);
         // The group may hold another spelling of the value, such as a string.
         let is_mirrored =

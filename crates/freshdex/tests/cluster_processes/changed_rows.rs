@@ -48,6 +48,15 @@ async fn reindex_with_create_deletes_no_existing_row() -> Result<()> {
     let response = client.post_json("/_reindex", body).await?;
     let counts = ["version_conflicts", "deleted", "created"].map(|name| &response[name]);
     assert_eq!(counts, [1, 1, 1]);
+    let body = json!({
+        "source": {"index": "backup"}, "dest": {"index": "live", "version_type": "external_gte"},
+        "script": "ctx.op = 'delete'",
+    });
+    let error = client.post_json("/_reindex", body).await.unwrap_err();
+    assert!(
+        error.to_string().contains("needs [version_type: internal]"),
+        "{error}"
+    );
     assert_eq!(
         search_keys(client, "live", &json!({"match_all": {}})).await?,
         "02"
@@ -103,6 +112,100 @@ async fn number_of_four_digits_is_a_year() -> Result<()> {
 }
 
 #[tokio::test]
+async fn year_number_is_indexed_by_each_kind_of_write() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties = json!({"day": {"type": "date", "null_value": 2022}});
+    let days = [
+        json!("1970-01-01T00:00:05Z"),
+        json!(2020),
+        json!(2022),
+        json!([2022]),
+        json!(null),
+        json!(7),
+        json!(7),
+    ];
+    create_index(
+        client,
+        "events",
+        properties,
+        &days.map(|day| json!({"day": day})),
+    )
+    .await?;
+    client
+        .post_json("/events/_update/5", json!({"doc": {"day": 2022}}))
+        .await?;
+    client
+        .post_json(
+            "/events/_update/6",
+            json!({"script": "ctx._source.day += 2015"}),
+        )
+        .await?;
+    let body = json!({"query": {"term": {"day": "2022-01-01"}}, "sort": "_id"});
+    let response = client.post_json("/events/_search", body).await?;
+    let days = (0..5).map(|index| response["hits"]["hits"][index]["_source"]["day"].clone());
+    assert_eq!(
+        Value::from_iter(days),
+        json!([2022, [2022], null, 2022, 2022])
+    );
+    for (bounds, expected_remainder) in [
+        (
+            json!({"gte": "1970-01-01T00:00:06Z", "lt": "2021-01-01"}),
+            "023456",
+        ),
+        (json!({"gte": "2021-01-01"}), "0"),
+    ] {
+        let body = json!({"query": {"range": {"day": bounds}}});
+        client.post_json("/events/_delete_by_query", body).await?;
+        assert_eq!(
+            search_keys(client, "events", &json!({"match_all": {}})).await?,
+            expected_remainder
+        );
+    }
+    Ok(())
+}
+
+/// Neither as years nor as milliseconds is 2022 below 2020.
+#[tokio::test]
+async fn year_number_is_not_compared_with_a_year_that_was_indexed_as_millis() -> Result<()> {
+    let (_directory, options) = create_options(1, &["--test-max-cluster-version=4"])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let day = json!({"type": "date"});
+    let inner = json!({"type": "nested", "properties": {"day": day}});
+    let properties =
+        json!({"day": day, "outer": {"type": "nested", "properties": {"inner": inner}}});
+    let row = json!({"day": 2022, "outer": [{"inner": [{"day": 2022}]}]});
+    create_index(client, "events", properties, &[row]).await?;
+    assert_eq!(
+        search_keys(
+            client,
+            "events",
+            &json!({"term": {"day": "1970-01-01T00:00:02.022Z"}})
+        )
+        .await?,
+        "0"
+    );
+    let nested =
+        json!({"path": "outer.inner", "query": {"range": {"outer.inner.day": {"lt": 2020}}}});
+    for query in [
+        json!({"range": {"day": {"lt": 2020}}}),
+        json!({"nested": nested}),
+    ] {
+        let result = client
+            .post_json("/events/_delete_by_query", json!({"query": query}))
+            .await;
+        let error = result.unwrap_err().to_string();
+        assert!(
+            error.contains("400") && error.contains("row [0]"),
+            "{error}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn deletion_that_would_select_other_rows_is_refused() -> Result<()> {
     let (_directory, options) = create_options(1, &[])?;
     let cluster = Cluster::start(options).await?;
@@ -114,6 +217,8 @@ async fn deletion_that_would_select_other_rows_is_refused() -> Result<()> {
     let properties = json!({
         "stored": create_object(true, json!({})), "unstored": create_object(false, json!({})),
         "copied": create_object(true, json!({"raw": {"type": "keyword"}})), "title": {"type": "text"},
+        "limited": create_object(true, json!({"raw": {"type": "keyword", "ignore_above": 2}})),
+        "numeric": create_object(true, json!({"raw": {"type": "long", "ignore_malformed": true}})),
     });
     let image = json!({"url": "a.png"});
     let row = json!({"stored": image, "unstored": image, "copied": image, "title": "red shoe"});
@@ -127,6 +232,14 @@ async fn deletion_that_would_select_other_rows_is_refused() -> Result<()> {
         (
             json!({"bool": {"must_not": {"exists": {"field": "stored.u*"}}}}),
             "[stored.url]",
+        ),
+        (
+            json!({"bool": {"must_not": {"exists": {"field": "limited"}}}}),
+            "[limited.url]",
+        ),
+        (
+            json!({"bool": {"must_not": {"exists": {"field": "numeric"}}}}),
+            "[numeric.url]",
         ),
         (json!({"match": {"title": words}}), "minimum_should_match"),
         (json!({"multi_match": words}), "minimum_should_match"),

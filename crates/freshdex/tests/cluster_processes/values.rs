@@ -44,7 +44,7 @@ const FIELDS: [(&str, &str, &str); 8] = [
     (
         "date",
         r#"{"type":"date"}"#,
-        r#"[-9223372036854775808,999,2026,10000,"2026","9999-12-31",9223372036854775807]"#,
+        r#"[-9223372036854775808,999,10000,"2026",2027,"9999-12-31",9223372036854775807]"#,
     ),
     (
         "day",
@@ -109,13 +109,14 @@ async fn check_terms_bounds_and_ranges(
 ) -> Result<()> {
     for (index, value) in values.iter().enumerate() {
         let term_count = count_matches(client, json!({"term": {name: value}})).await?;
-        if name == "date" && *value == 2026 {
-            // In a query this is a year, which the number and the string both stand for.
-            assert_eq!(term_count, 2 * COPY_COUNT);
-            continue;
-        }
         assert_eq!(term_count, COPY_COUNT, "{name} = {value}");
-        let ranges = json!({"range": {"field": name, "ranges": [{"to": value}, {"from": value}]}});
+        // Only a `date_range` reads a number as a year.
+        let kind = if name == "date" && *value == 2027 {
+            "date_range"
+        } else {
+            "range"
+        };
+        let ranges = json!({kind: {"field": name, "ranges": [{"to": value}, {"from": value}]}});
         let result = run_aggregation(client, &json!({"match_all": {}}), ranges).await?;
         for (position, (operator, value_count)) in [("lt", index), ("gte", values.len() - index)]
             .into_iter()
