@@ -75,7 +75,7 @@ fn values_are_coerced_as_in_opensearch() {
         ),
         (
             r#"{"d":["1970-01-02",1971,"1971"]}"#,
-            "d=Integer(86400000) d=Integer(1971) d=Integer(31536000000)",
+            "d=Integer(86400000) d=Integer(31536000000) d=Integer(31536000000)",
         ),
         (
             r#"{"t":"éé"}"#,
@@ -385,7 +385,7 @@ fn null_is_indexed_as_null_value_and_binary_is_only_stored() {
     for (document, expected) in [
         (
             r#"{"d":null,"o":{"k":["a",null]}}"#,
-            r#"d=Integer(2026) o.k=String("a") o.k=String("none")"#,
+            r#"d=Integer(1767225600000) o.k=String("a") o.k=String("none")"#,
         ),
         (r#"{"d":[],"o":null}"#, ""),
     ] {

@@ -1,12 +1,12 @@
-//! Results of logged operations that must stay as they were before semantics version 3.
+//! Results of logged operations that must stay as they were in earlier semantics versions.
 
 use freshdex_core::document::read_versioned_document;
 use freshdex_core::json::JsonReader;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::SemanticsVersion::{V2, V3};
+use freshdex_core::operation::SemanticsVersion::{V2, V3, V4, V5};
 use freshdex_core::operation::{MembersEncoder, SourceValue};
 use freshdex_core::search::SourceFilter;
-use freshdex_core::value::extract_field_values;
+use freshdex_core::value::{FieldValue, extract_field_values};
 
 #[test]
 fn empty_string_gets_the_null_value_only_from_version_3() {
@@ -78,4 +78,24 @@ fn reserved_copy_source_is_refused_only_from_version_3() {
         .is_ok()
     };
     assert_eq!([V2, V3].map(is_accepted), [true, false]);
+}
+
+#[test]
+fn number_of_four_digits_is_a_year_only_from_version_5() {
+    let body = br#"{"mappings":{"properties":{"day":{"type":"date","null_value":1971}}}}"#;
+    let schema = parse_index_definition("shop", body).unwrap().schema;
+    for value in [
+        SourceValue::Integer(1971),
+        SourceValue::Json("[1971]"),
+        SourceValue::Json("null"),
+    ] {
+        let mut values = Vec::new();
+        for semantics in [V2, V4, V5] {
+            extract_field_values(&schema, 0, value, semantics, |_, day| values.push(day)).unwrap();
+        }
+        assert_eq!(
+            values,
+            [1971, 1971, 31_536_000_000].map(FieldValue::Integer)
+        );
+    }
 }
