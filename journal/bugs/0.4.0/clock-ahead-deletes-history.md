@@ -11,4 +11,4 @@ Two simpler rules were rejected. The cluster clock alone follows a forward step 
 
 **Test.** `wall_clock_that_is_ahead_releases_no_history`, with restarts and with steps of a running clock.
 
-**Cost.** Time without a coordinator does not count, nor does up to a minute before each election. A young history writes the catalog once per step, as an old one did.
+**Cost.** Time without a coordinator does not count, nor does the time since its last lease renewal. A young history writes the catalog once per step, as an old one did.

@@ -15,6 +15,7 @@ use freshdex_wal::Epoch;
 use freshdex_wal::envelope::{Format, Record};
 use serde::{Deserialize, Serialize};
 
+use super::measured_time::Interval;
 use super::pages::{PageTable, PagedRecord};
 use super::retention::Retention;
 use super::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, Split};
@@ -47,6 +48,9 @@ pub(crate) struct LeaseRecord {
     /// `None` while they are unknown, because an earlier release has written a record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departures: Option<BTreeMap<String, i64>>,
+    /// The last interval of the catalog's measured time, with its end at this renewal. From cluster version 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measured_interval: Option<Interval>,
     pub state: StateReference,
 }
 
@@ -454,6 +458,7 @@ impl LeaseRecordV1 {
             cluster_size: 1,
             restarted_names: BTreeSet::new(),
             departures: None,
+            measured_interval: None,
             state: StateReference {
                 incarnation: 0,
                 cluster_version: 2,

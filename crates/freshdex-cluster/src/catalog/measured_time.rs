@@ -1,8 +1,9 @@
 //! The age of a timestamp, by which a history expires.
 //!
 //! The cluster clock jumps ahead at an election and with any node's wall clock, and a wall clock can be wrong. So time counts
-//! only while a coordinator's monotonic clock, its wall clock and the cluster clock advance together. The time since the last
-//! stored measurement of a failed coordinator does not count, so a history can expire late but never early.
+//! only while a coordinator's monotonic clock, its wall clock and the cluster clock advance together. The catalog has the
+//! intervals, and each lease renewal stores the current end of the last one. The time since a failed coordinator's last renewal
+//! does not count, so a history can expire late but never early.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ const MAX_DIVERGENCE_MICROS: i64 = 500_000;
 
 /// A range of the cluster clock that has lasted at least its length.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Interval {
+pub(crate) struct Interval {
     start_micros: u64,
     end_micros: u64,
     /// The cluster clock has skipped the range since the previous interval. Otherwise that range is only unmeasured.
@@ -39,6 +40,13 @@ pub(crate) struct MeasuredTime(Vec<Interval>);
 impl MeasuredTime {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns whether `interval` is the last interval with the same or a later end.
+    pub(crate) fn is_extended_by(&self, interval: &Interval) -> bool {
+        self.0.last().is_some_and(|last| {
+            last.start_micros == interval.start_micros && last.end_micros <= interval.end_micros
+        })
     }
 
     /// Returns the last timestamp after which at least `age` has been measured.
@@ -85,13 +93,19 @@ pub(crate) struct TimeMeter {
 
 impl TimeMeter {
     /// Below cluster version 5 nothing is `stored`, and the intervals are those in which the readings of `wall_clock` agree.
+    /// `renewed_interval` is from the lease record.
     pub(crate) fn new(
         stored: &MeasuredTime,
+        renewed_interval: Option<Interval>,
         wall_clock: &WallClock,
         reading: ClockReading,
         now: Time,
     ) -> Self {
         let mut measured = stored.clone();
+        if let Some(interval) = renewed_interval.filter(|other| stored.is_extended_by(other)) {
+            measured.0.pop();
+            measured.0.push(interval);
+        }
         if stored.is_empty() {
             let readings = wall_clock.list_readings();
             for (start, end) in readings
@@ -107,7 +121,8 @@ impl TimeMeter {
         Self {
             measured,
             origin: (reading, now),
-            export_time: (!stored.is_empty()).then_some(now),
+            // A lease record can extend only an interval that the catalog has.
+            export_time: None,
         }
     }
 
@@ -132,6 +147,10 @@ impl TimeMeter {
 
     pub(crate) fn get_measured_time(&self) -> &MeasuredTime {
         &self.measured
+    }
+
+    pub(crate) fn get_current_interval(&self) -> Option<Interval> {
+        self.measured.0.last().copied()
     }
 
     pub(crate) fn is_export_due(&self, now: Time, interval: Duration) -> bool {

@@ -71,7 +71,8 @@ impl WallClock {
         let find_showing_micros = |(index, reading): (usize, &ClockReading)| {
             let micros = reading.cluster_micros + wall_micros.checked_sub(reading.wall_micros)?;
             let next = self.0.get(index + 1);
-            let is_shown = match (measured.get_coverage(micros), next) {
+            let coverage = measured.get_coverage(micros);
+            let is_shown = match (coverage, next) {
                 (Coverage::Skipped, _) => false,
                 (_, None) => true,
                 (_, Some(next)) if micros > next.cluster_micros => false,
@@ -84,15 +85,13 @@ impl WallClock {
                         || (lag_micros > MAX_ELECTION_JUMP_MICROS && !measured.is_empty())
                 }
             };
-            is_shown.then_some(micros)
+            // The unmeasured range after an earlier reading includes the outage before the next one.
+            let is_certain = coverage == Coverage::Measured || next.is_none();
+            is_shown.then_some((is_certain, micros))
         };
-        let showing_micros = self
-            .0
-            .iter()
-            .enumerate()
-            .rev()
-            .find_map(find_showing_micros);
-        Timestamp::end_of_micros(showing_micros.unwrap_or(passing_micros))
+        let candidates = self.0.iter().enumerate().filter_map(find_showing_micros);
+        let showing = candidates.max_by_key(|(is_certain, _)| *is_certain);
+        Timestamp::end_of_micros(showing.map_or(passing_micros, |(_, micros)| micros))
     }
 
     pub(crate) fn convert_to_wall_micros(&self, timestamp: Timestamp) -> u64 {

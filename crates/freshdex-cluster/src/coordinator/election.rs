@@ -546,6 +546,7 @@ impl Candidate {
                 .unwrap_or_default(),
             departures: previous_record
                 .map_or(Some(BTreeMap::new()), |record| record.departures.clone()),
+            measured_interval: previous_record.and_then(|record| record.measured_interval),
             state: previous_record.map_or_else(
                 || {
                     StateReference::for_new_cluster(

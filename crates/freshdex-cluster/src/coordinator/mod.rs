@@ -437,8 +437,9 @@ impl Coordinator {
             self.send_deferred_replies(context);
         }
         self.result_relay.poll_relay(context, &mut self.publisher);
-        self.renewal
-            .poll_renewal(context, &self.state, &self.membership);
+        let measured_interval =
+            (self.time_meter.as_ref()).and_then(TimeMeter::get_current_interval);
+        (self.renewal).poll_renewal(context, &self.state, &self.membership, measured_interval);
         self.confirmation.poll_confirmation(
             context,
             &self.host,

@@ -17,6 +17,7 @@ use super::membership::Membership;
 use super::message::{Grant, LeaseHeartbeat};
 use super::store_task::StoreTask;
 use super::{CoordinationMessage, CoordinatorHost};
+use crate::catalog::measured_time::Interval;
 use crate::catalog::{
     ClusterState, DurableState, LeaseRecord, NamedState, NodeId, PreviousRoots, StateReference,
     replace_record,
@@ -280,6 +281,7 @@ impl LeaseRenewal {
         context: &mut Context,
         state: &ClusterState,
         membership: &Membership,
+        measured_interval: Option<Interval>,
     ) {
         if context.poll_deadline(self.next_heartbeat_time) {
             self.send_heartbeats(context, state);
@@ -318,7 +320,7 @@ impl LeaseRenewal {
             && context.poll_lease_deadline(self.writable_time)
             && (self.uploaded.is_some() || context.poll_lease_deadline(renewal_time))
         {
-            self.start_renewal(context, membership);
+            self.start_renewal(context, membership, measured_interval);
         }
     }
 
@@ -401,7 +403,12 @@ impl LeaseRenewal {
         receivers.iter().map(create_heartbeat).collect()
     }
 
-    fn start_renewal(&mut self, context: &mut Context, membership: &Membership) {
+    fn start_renewal(
+        &mut self,
+        context: &mut Context,
+        membership: &Membership,
+        measured_interval: Option<Interval>,
+    ) {
         let previous = self.durable.record.clone();
         let (reference, state) = match self.uploaded.take() {
             Some(named) => (named.reference, named.state),
@@ -420,6 +427,9 @@ impl LeaseRenewal {
             departures: self
                 .departures
                 .record_change(context.now, &self.durable.state, &state),
+            measured_interval: (measured_interval.into_iter())
+                .chain(previous.value.measured_interval)
+                .find(|interval| state.retention.measured_time.is_extended_by(interval)),
             state: reference,
             ..previous.value.clone()
         };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_core::cluster_version::ClusterVersion;
@@ -16,6 +17,11 @@ use super::{CoordinationMessage, CoordinatorHost, Publication};
 use crate::catalog::IndexPublication;
 use crate::rpc::Context;
 
+/// An index with a history is writable only while the last clock reading from a lease holder is at most this old. The
+/// cluster clock may have jumped since, and a write without that jump gets the timestamp of an earlier time. With the
+/// clock rate margin, this stays below the 1 s tolerance of a restore.
+const MAX_CLOCK_READING_AGE: Duration = Duration::from_millis(750);
+
 pub(crate) struct Subscriber {
     host: Arc<CoordinatorHost>,
     publication: Arc<Publication>,
@@ -25,6 +31,10 @@ pub(crate) struct Subscriber {
     /// The confirmed read timestamps that the context does not have yet.
     confirmed: Vec<(IndexId, Timestamp)>,
     last_publication_request: (IndexId, Timestamp),
+    /// The highest cluster clock reading that a coordinator has sent while it held the lease.
+    coordinator_clock_micros: u64,
+    /// The indexes whose `is_writable` in the context is cleared because of [`MAX_CLOCK_READING_AGE`].
+    suspended_ids: BTreeSet<IndexId>,
     /// The indexes whose highest prepare timestamp has changed, until their replicas are woken.
     pub(crate) written_index_ids: Vec<IndexId>,
 }
@@ -44,6 +54,8 @@ impl Subscriber {
             confirmed: Vec::new(),
             unconfirmed_ids: BTreeSet::new(),
             last_publication_request: Default::default(),
+            coordinator_clock_micros: 0,
+            suspended_ids: BTreeSet::new(),
             written_index_ids: Vec::new(),
         }
     }
@@ -182,6 +194,7 @@ impl Subscriber {
         if timing.validity.is_none() {
             return;
         }
+        self.coordinator_clock_micros = self.coordinator_clock_micros.max(timing.clock_micros);
         for index_id in std::mem::take(&mut self.unconfirmed_ids) {
             let index = self.publication.indexes.get(&index_id);
             (self.confirmed).extend(index.map(|index| (index_id, index.read_timestamp)));
@@ -231,6 +244,30 @@ impl Subscriber {
             routing: self.routing.clone(),
             replica_ranks: Default::default(),
         })
+    }
+
+    /// Suspends or resumes the writes to the indexes with a history, according to [`MAX_CLOCK_READING_AGE`].
+    pub(crate) fn poll_clock_reading_age(&mut self, context: &mut Context) {
+        // The age is a difference of cluster clock readings, so it includes the message's delay and a stop of the monotonic clock.
+        let expiry_micros =
+            self.coordinator_clock_micros + MAX_CLOCK_READING_AGE.as_micros() as u64;
+        if context.state.retention.wall_clock.has_readings() && context.read_clock() > expiry_micros
+        {
+            for (index_id, _) in context.state.retention.list_windows() {
+                if let Some(known) = context.publications.get_mut(&index_id)
+                    && std::mem::take(&mut known.is_writable)
+                {
+                    self.suspended_ids.insert(index_id);
+                }
+            }
+            return;
+        }
+        while let Some(index_id) = self.suspended_ids.pop_first() {
+            if let Some(known) = context.publications.get_mut(&index_id) {
+                let published = self.publication.indexes.get(&index_id);
+                known.is_writable = published.is_some_and(|index| index.is_writable);
+            }
+        }
     }
 
     /// Raises the context's read timestamps to the visible ones, and returns whether any has advanced.

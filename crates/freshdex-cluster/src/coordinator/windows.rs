@@ -321,6 +321,7 @@ impl Coordinator {
         let meter = self.time_meter.get_or_insert_with(|| {
             TimeMeter::new(
                 &retention.measured_time,
+                self.renewal.get_durable().record.value.measured_interval,
                 &retention.wall_clock,
                 reading,
                 now,

@@ -170,6 +170,7 @@ impl ControlLoop {
                 self.replicas.has_stream_backlog(context)
             });
         self.poll_visibility();
+        (self.heartbeat.subscriber).poll_clock_reading_age(&mut self.context);
         self.writes.poll_dispatcher(&mut self.context);
         self.replicas.poll_replicas(&mut self.context);
         self.heartbeat

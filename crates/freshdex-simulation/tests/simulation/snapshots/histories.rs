@@ -1,21 +1,24 @@
 //! Restores to a time, with wrong wall clocks and with changes of the name and the definition.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::service::Index;
+use freshdex_core::service::{Index, ShardStatus};
 use freshdex_core::snapshot::HistoryStatus;
 use freshdex_core::{Error, ErrorKind};
-use freshdex_simulation::cluster::Cluster;
+use freshdex_simulation::cluster::{Cluster, NodeHandle};
+use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::runner::run_long_simulation;
 use freshdex_simulation::snapshots::{Operator, STORE_REPOSITORY, create_target, update_settings};
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
+use crate::catalog_versions::find_coordinator;
 use crate::{SECOND, assert_seeds_pass};
 
 fn run_with_operator(seed_count: u64, scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync) {
@@ -40,7 +43,8 @@ async fn set_wall_clock_error(cluster: &Cluster, error_seconds: i64, restarts: b
 }
 
 /// The bits of the seed choose whether a restart or a step starts the error, and which of them ends it.
-fn check_restore_after_wall_clock_error(error_seconds: i64) {
+/// All nodes are down for `outage` before the correction.
+fn check_restore_after_wall_clock_error(error_seconds: i64, outage: Duration) {
     run_with_operator(4, async |seed, operator| {
         let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
         operator.set_history_retention("5m").await?;
@@ -51,7 +55,11 @@ fn check_restore_after_wall_clock_error(error_seconds: i64) {
         drop(clients);
         sleep(SECOND).await;
         set_wall_clock_error(cluster, error_seconds, seed & 1 == 0).await?;
-        set_wall_clock_error(cluster, 0, seed & 2 == 0).await?;
+        if !outage.is_zero() {
+            cluster.kill_all_nodes();
+            sleep(outage).await;
+        }
+        set_wall_clock_error(cluster, 0, seed & 2 == 0 || !outage.is_zero()).await?;
         let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
         let name = operator.restore_time(restored_time).await?;
         operator.check_copy(&name).await?;
@@ -61,12 +69,88 @@ fn check_restore_after_wall_clock_error(error_seconds: i64) {
 
 #[test]
 fn wall_clock_that_is_ahead_releases_no_history() {
-    check_restore_after_wall_clock_error(600);
+    check_restore_after_wall_clock_error(600, Duration::ZERO);
 }
 
 #[test]
 fn wall_clock_that_was_behind_adds_no_later_write() {
-    check_restore_after_wall_clock_error(-120);
+    check_restore_after_wall_clock_error(-120, Duration::ZERO);
+}
+
+/// With an error of at most 30 s, the wall clock readings do not differ from those of several elections.
+#[test]
+fn wall_clock_that_was_slightly_behind_adds_no_later_write() {
+    check_restore_after_wall_clock_error(-20, Duration::ZERO);
+    // The wrong clock passes the restored time during the outage.
+    check_restore_after_wall_clock_error(-20, 30 * SECOND);
+}
+
+/// The isolated node is the gateway and the owner of the write, and its successor replays the prepare.
+#[test]
+fn node_that_missed_an_election_adds_no_later_write() {
+    run_with_operator(4, async |_, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        (3..5).for_each(|machine| cluster.start_node(machine));
+        operator.set_history_retention("1h").await?;
+        sleep(5 * SECOND).await;
+        let shards = cluster.wait_until_green().await?.shards;
+        let coordinator_machine = find_coordinator(cluster)?.process.machine;
+        let find_owner = |(shard_id, shard): (u32, &ShardStatus)| {
+            let machine = shard.owner.as_ref()?.parse().ok()?;
+            let node = cluster.find_node(machine)?;
+            (machine != coordinator_machine).then_some((shard_id, node))
+        };
+        let (shard_id, isolated) = ((0..).zip(&shards).find_map(find_owner))
+            .context("incomplete schedule: the coordinator owns every shard")?;
+        let isolated_machine = isolated.process.machine;
+
+        // A slow renewal raises the clock lead of the next one to 4.5 s, and so the jump at the election.
+        cluster.store.add_rule(2 * SECOND, move |request| {
+            let is_renewal =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::Lease);
+            (is_renewal && request.machine == coordinator_machine)
+                .then_some(StoreFault::DelayReply(SECOND * 3 / 2))
+        });
+        sleep(SECOND * 19 / 10).await;
+        let fault_duration = 6 * SECOND;
+        let mut other_machines = cluster.list_machines();
+        other_machines.retain(|machine| *machine != isolated_machine);
+        (cluster.network).add_partition(
+            &[isolated_machine],
+            &other_machines,
+            LinkFault::Lose(1.0),
+            fault_duration,
+        );
+        cluster.store.add_rule(fault_duration, move |request| {
+            let is_held = match request.machine == isolated_machine {
+                true => request.object_kind == ObjectKind::Lease,
+                false => request.is_takeover_step(),
+            };
+            is_held.then_some(StoreFault::Hold)
+        });
+        cluster.crash_process(coordinator_machine);
+        while !(cluster.list_gateways().iter()).any(NodeHandle::is_coordinator) {
+            sleep(SECOND / 100).await;
+        }
+        sleep(SECOND / 2).await;
+        let restored_time = Instant::now();
+        sleep(SECOND * 11 / 10).await;
+        workload
+            .send_write_to_shards(&isolated, &[shard_id], 0)
+            .await;
+
+        sleep(fault_duration).await;
+        cluster.start_node(coordinator_machine);
+        cluster.wait_until_green().await?;
+        ensure!(
+            workload.send_write(&isolated).await,
+            "liveness: a write failed after the partition"
+        );
+        let receipts = workload.read_receipts(&isolated, 0).await?;
+        let name = operator.restore_time(restored_time).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
 }
 
 async fn create_index(operator: &Operator, settings: Value) -> Result<Index> {
