@@ -51,8 +51,8 @@ Azure's Shared Key.
 
 - Eight racing writers per key took over 30 s on SeaweedFS, whose writers poll a lock about every 2 s. Four writers, with the races for both
   conditions side by side, take about 7 s.
-- The simulation's 15 s for a recovery do not hold under the limit. After a restart, a seed with 12 shards was still balancing them, at 1.2-2.3 s
-  per move. Its bounds are three times as long on such a store.
+- The simulation's 15 s for a recovery did not hold under the limit at first. After a restart, a seed with 12 shards was still balancing them, at 1.2-2.3 s
+  per move. The bound was tripled for such stores until release 0.4.0, and is 15 s again.
 - Azurite has one thread. With too little CPU time it leaves new connections waiting, the nodes diagnose each other and hand the lease around,
   and a recovery took up to 77 s. At a higher priority it took 2 s on the same busy machine.
 - Azurite answers 500 to `x-ms-content-crc64`, which was retried as an outage.

@@ -7,6 +7,6 @@ That takeover wrote another manifest without new files, and the cycle repeated b
 
 **Fix.** Such a standby has 0.5 s to adopt the manifest, and reopens only if it still exceeds the limit with one pending.
 
-**Test.** `balancing_ends_while_the_standby_exceeds_its_memory_limit` runs that seed. A later change of the schedule can make it miss the case. The bug was not reproduced on real processes.
+**Test.** `standby_above_its_memory_limit_adopts_a_takeover_without_reopening`, with the seeded defect `standby-reopens-without-adoption-timeout`. The bug was not reproduced on real processes.
 
 **Cost.** A standby that cannot download a flush holds up to 0.5 s more of its stream.

@@ -7,6 +7,6 @@ One node collected three within 11 s, the last in a gap of the symptoms of one f
 
 **Fix.** A symptom is a relapse only after a whole recovery period without one. The cluster state's format is unchanged.
 
-**Tests.** `symptom_within_the_recovery_period_is_no_relapse` for the health model, and the seed in `limit_of_unhealthy_nodes_does_not_prolong_a_recovery`.
+**Test.** `symptom_within_the_recovery_period_is_no_relapse`, for the health model.
 
 **Cost.** A new coordinator does not know when a node's last symptom was. A relapse within one recovery period of an election therefore makes the node unhealthy, but doubles no period.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -92,6 +92,7 @@ pub struct Cluster {
     config: NodeConfig,
     /// Set if the nodes' wall clocks are right.
     wall_clock_origin: OnceLock<Instant>,
+    allows_late_segments: AtomicBool,
     machines: Mutex<BTreeMap<usize, Machine>>,
     /// The sums of the counters of all stopped nodes.
     counters: Mutex<BTreeMap<String, u64>>,
@@ -115,6 +116,7 @@ impl Cluster {
         let cluster = Self {
             repository_store: SimulatedStore::new(random.clone(), StoreProfile::default()),
             wall_clock_origin: OnceLock::new(),
+            allows_late_segments: AtomicBool::new(false),
             random,
             network,
             store,
@@ -142,6 +144,7 @@ impl Cluster {
             network: self.network.clone(),
             repository_store: self.repository_store.clone(),
             wall_clock_origin: OnceLock::new(),
+            allows_late_segments: AtomicBool::new(false),
             store,
             config: self.config.clone(),
             machines: Mutex::default(),
@@ -353,10 +356,18 @@ impl Cluster {
         }
     }
 
-    /// Waits until every shard is green and has an active owner, and every gateway is a member.
+    /// Makes [`Self::wait_until_green`] accept the reason of a green shard that has a segment behind a seal.
+    pub fn allow_late_segments(&self) {
+        self.allows_late_segments.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits until every shard is green and has no reason, and every gateway is a member.
     pub async fn wait_until_green(&self) -> Result<ClusterStatus> {
-        let recovery_timeout = self.store.profile.scale_timeout(RECOVERY_TIMEOUT);
-        let deadline = Instant::now() + recovery_timeout;
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let is_allowed = |reason: &String| {
+            self.allows_late_segments.load(Ordering::Relaxed)
+                && reason.starts_with("the shard may lack the writes of segments")
+        };
         loop {
             let gateway = self.choose_gateway().await;
             match gateway
@@ -365,14 +376,17 @@ impl Cluster {
             {
                 Some(Ok(status))
                     if status.health == Health::Green
-                        // Only a segment behind a seal leaves a reason on a green shard after a handover.
-&& status.shards.iter().flat_map(|shard| &shard.reason).all(|reason| reason.starts_with("the shard may lack"))
+                        && status
+                            .shards
+                            .iter()
+                            .flat_map(|shard| &shard.reason)
+                            .all(is_allowed)
                         && status.nodes.len() == self.list_gateways().len() =>
                 {
                     return Ok(status);
                 }
                 status if Instant::now() > deadline => {
-                    bail!("liveness: not green after {recovery_timeout:?}: {status:?}")
+                    bail!("liveness: not green after {RECOVERY_TIMEOUT:?}: {status:?}")
                 }
                 _ => sleep(Duration::from_millis(100)).await,
             }

@@ -119,12 +119,6 @@ pub struct StoreProfile {
 }
 
 impl StoreProfile {
-    /// Returns the bound on a recovery that takes `timeout` on a store without a limit per key. With one, each change of
-    /// the cluster state and each move of a shard takes a second longer.
-    pub(crate) fn scale_timeout(self, timeout: Duration) -> Duration {
-        timeout * if self.limits_key_writes { 3 } else { 1 }
-    }
-
     fn draw_latency(self, method: Method, random: &Random) -> Duration {
         let range_ms = match (
             self.has_s3_latency.then(|| random.draw_value(0..1000)),

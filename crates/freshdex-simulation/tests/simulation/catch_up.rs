@@ -12,7 +12,7 @@ use freshdex_simulation::cluster::{
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::scenario::check_garbage_collection;
-use freshdex_simulation::store::{ObjectKind, StoreFault};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_simulation::workload::Workload;
 use tokio::time::{Instant, sleep};
 
@@ -104,6 +104,39 @@ impl Fixture {
         );
         Ok(())
     }
+}
+
+/// The manifest of a takeover has no new files, so reopening from it would free no memory.
+#[test]
+fn standby_above_its_memory_limit_adopts_a_takeover_without_reopening() {
+    const LIMIT_BYTES: usize = 256 << 10;
+    let topology = Topology {
+        shard_count: 1,
+        ..TOPOLOGY
+    };
+    let config = NodeConfig {
+        max_unflushed_bytes: LIMIT_BYTES as u64,
+        ..create_node_config()
+    };
+    run_directed_with_config(4, topology, &config, async |fixture| {
+        let (workload, cluster) = (&fixture.workload, &fixture.workload.cluster);
+        sleep(5 * SECOND).await;
+        cluster.store.add_rule(4 * SECOND, |request| {
+            let is_upload =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::TableFile);
+            is_upload.then_some(StoreFault::Hold)
+        });
+        let write = workload.send_write_to_shards(&fixture.owner, &[0], 4 * LIMIT_BYTES);
+        ensure!(write.await, "incomplete schedule: the large write failed");
+        cluster.crash_process(fixture.owner.process.machine);
+        sleep(3 * SECOND).await;
+        let reopen_count = fixture.sum_counters("standby_reopens").await;
+        ensure!(
+            reopen_count == 0,
+            "the standby reopened {reopen_count} times"
+        );
+        Ok(())
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Requests that are in flight while the definition of their index changes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -204,11 +205,14 @@ fn change_fails_while_an_earlier_write_stays_undecided() {
 fn change_of_an_idle_index_does_not_wait_for_the_backoff_of_its_owners() {
     run_directed(4, TOPOLOGY, async |fixture| {
         create_index(fixture, 3).await?;
-        sleep(60 * SECOND).await;
-        let start_time = Instant::now();
-        call_node(&fixture.choose_other_node(), block_writes).await?;
-        let duration = start_time.elapsed();
-        ensure!(duration < SECOND / 2, "the change took {duration:?}");
+        // The second request leaves the definition unchanged, so only its barrier wakes the owners.
+        for _ in 0..2 {
+            sleep(60 * SECOND).await;
+            let start_time = Instant::now();
+            call_node(&fixture.choose_other_node(), block_writes).await?;
+            let duration = start_time.elapsed();
+            ensure!(duration < SECOND / 2, "the change took {duration:?}");
+        }
         Ok(())
     });
 }
@@ -233,20 +237,15 @@ fn write_that_precedes_a_block_adds_no_field_after_it() {
     });
 }
 
+/// The second rebuild takes nearly as long as the gateway waits, so only some seeds reach the schedule.
 #[test]
 fn search_that_is_delayed_across_a_rebuild_returns_whole_sources() {
-    run_directed(8, TOPOLOGY, async |fixture| {
+    let complete_count = AtomicUsize::new(0);
+    run_directed(24, TOPOLOGY, async |fixture| {
         let cluster = &fixture.workload.cluster;
         let index = create_index(fixture, 2).await?;
         let (coordinator, index_id) = (find_coordinator(cluster)?, index.id);
         call_node(&coordinator, |node| write_prices(node, index)).await?;
-        call_node(&coordinator, move |node| {
-            rebuild_price(node, index_id, "long")
-        })
-        .await?;
-        call_node(&coordinator, wait_for_rebuild_task).await?;
-        // The shards adopt the field only with their next batch, so the search must extend its snapshots.
-        call_node(&coordinator, add_field).await?;
         let status = cluster.wait_until_green().await?;
         let shards = status
             .shards
@@ -259,7 +258,12 @@ fn search_that_is_delayed_across_a_rebuild_returns_whole_sources() {
             .position(|node| owners.contains(&node.process.machine.to_string()))
             .context("incomplete schedule: the coordinator owns both shards")?;
         let owner = others.remove(position);
-        let hold_duration = SECOND * 13 / 10;
+        // The shards adopt the result only with their next batch, so the search must extend its snapshots.
+        call_node(&coordinator, move |node| {
+            rebuild_price(node, index_id, "long")
+        })
+        .await?;
+        let hold_duration = SECOND * 3 / 2;
         let hold_end = Instant::now() + hold_duration;
         cluster.network.add_fault(
             &[others[0].process.machine],
@@ -268,21 +272,31 @@ fn search_that_is_delayed_across_a_rebuild_returns_whole_sources() {
             hold_duration,
         );
         let search = others[0].call_node(read_sources);
-        sleep(SECOND / 10).await;
+        call_node(&coordinator, wait_for_rebuild_task).await?;
         call_node(&coordinator, move |node| {
             rebuild_price(node, index_id, "double")
         })
         .await?;
-        ensure!(
-            Instant::now() < hold_end,
-            "incomplete schedule: the rebuild is late"
-        );
-        let sources =
-            (search.await.context("the node is running")?).context("incomplete schedule")?;
+        let is_rebuilt_in_time = Instant::now() < hold_end;
+        let sources = match search.await.context("the node is running")? {
+            Err(error)
+                if error
+                    .downcast_ref::<freshdex_core::Error>()
+                    .is_some_and(|error| error.kind == ErrorKind::OutdatedDefinition) =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        };
+        complete_count.fetch_add(usize::from(is_rebuilt_in_time), Relaxed);
         ensure!(
             sources == vec![json!({"price": 7}); KEYS.len()],
             "wrong answer: {sources:?}"
         );
         Ok(())
     });
+    assert!(
+        complete_count.into_inner() > 0,
+        "incomplete schedule: no search outlasted the rebuild"
+    );
 }

@@ -53,18 +53,6 @@ fn promises_hold_under_random_faults() {
     fault_counts.into_inner().check_coverage().unwrap();
 }
 
-/// In this seed, each handover made the successor reopen, which handed the shard back before its flush.
-#[test]
-fn balancing_ends_while_the_standby_exceeds_its_memory_limit() {
-    run_seed(2_002_734).unwrap();
-}
-
-/// In this seed, the limit of unhealthy nodes ended a node's diagnosis three times, and each next one was a relapse.
-#[test]
-fn limit_of_unhealthy_nodes_does_not_prolong_a_recovery() {
-    run_seed(5_019_443).unwrap();
-}
-
 #[test]
 fn random_seeds_commit_batches_on_more_than_8_shards() {
     let has_wide_batch = |seed| {

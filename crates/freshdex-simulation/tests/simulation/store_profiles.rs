@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use freshdex_cluster::NodeConfig;
-use freshdex_simulation::cluster::create_node_config;
+use freshdex_simulation::cluster::{Cluster, create_config_without_packs, create_node_config};
+use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::scenario::run_seed_on_store;
 use freshdex_simulation::store::StoreProfile;
+use freshdex_simulation::workload::Workload;
 use futures::FutureExt;
-use tokio::time::sleep;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::random_faults::choose_seed_count;
 use crate::{Fixture, SECOND, Topology, assert_seeds_pass, run_directed_on_store};
@@ -113,6 +116,51 @@ fn known_issue_move_of_a_shard_pauses_writes_for_a_second_with_the_key_limit() {
         ensure!(pause < SECOND, "a move paused writes for {pause:?}");
         Ok(())
     });
+}
+
+/// Splits an index under a load that exceeds its merge backlog limit, and fails if no write succeeds for 10 s.
+fn check_writes_during_split(profile: StoreProfile) {
+    let config = NodeConfig {
+        max_merge_backlog_bytes: 8 << 10,
+        freeze_interval: Duration::from_millis(400),
+        ..create_config_without_packs()
+    };
+    assert_seeds_pass(4, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start_on_store(random, config.clone(), 3, profile);
+            let workload = (Workload::create(cluster.clone(), 2, 2).await?).with_split_factor(6);
+            let gateway = cluster.choose_gateway().await;
+            let _clients = workload.start_clients(3, 60);
+            sleep(10 * SECOND).await;
+            let settings = json!({"number_of_shards": 12});
+            let split = workload.update_settings(&gateway, &settings);
+            split.await.context("the gateway was killed")??;
+            let end_time = Instant::now() + 30 * SECOND;
+            while Instant::now() < end_time {
+                let start_time = Instant::now();
+                while !workload.send_write(&gateway).await {
+                    ensure!(
+                        start_time.elapsed() <= 10 * SECOND,
+                        "writes fail for over 10 s during the split"
+                    );
+                    sleep(SECOND / 10).await;
+                }
+                sleep(SECOND / 10).await;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn split_with_a_merge_backlog_fails_writes_for_at_most_10_s() {
+    check_writes_during_split(S3_LATENCY);
+}
+
+#[test]
+#[should_panic(expected = "during the split")]
+fn known_issue_split_with_a_merge_backlog_fails_writes_for_over_10_s_with_the_key_limit() {
+    check_writes_during_split(KEY_LIMIT_AND_S3_LATENCY);
 }
 
 #[test]

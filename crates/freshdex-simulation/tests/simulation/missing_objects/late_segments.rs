@@ -166,6 +166,7 @@ fn segment_that_is_put_back_around_a_split_is_kept_and_reported() {
 #[test]
 fn split_keeps_an_aborted_put_that_has_overwritten_a_seal() {
     run_with_shards(4, 1, async |fixture| {
+        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.put_objects(late_segments.clone());
         let scenario = async {
@@ -233,6 +234,7 @@ fn recent_segment_that_is_undeleted_is_reported_also_after_a_restart() {
 #[test]
 fn aborted_put_that_lands_after_the_first_collection_needs_no_repair() {
     run_with_shards(4, 1, async |fixture| {
+        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         sleep(3 * SECOND).await;
         fixture.put_objects(late_segments.clone());
@@ -340,6 +342,7 @@ fn segment_that_returns_under_an_owner_of_an_earlier_release_is_kept_and_reporte
 #[test]
 fn segment_that_an_earlier_release_may_have_replayed_is_reported() {
     run_with_shards(4, 1, async |fixture| {
+        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         sleep(10 * SECOND).await;
         fixture.stop_nodes().await;
@@ -521,6 +524,7 @@ fn owner_seals_no_unflushed_segment_at_an_outdated_marker() {
 #[test]
 fn aborted_put_needs_no_repair_after_a_restart() {
     run_with_shards(4, 1, async |fixture| {
+        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.put_objects(late_segments.clone());
         sleep([1, 25][fixture.seed as usize % 2] * SECOND).await;

@@ -103,6 +103,7 @@ fn takeover_ignores_segments_that_replaced_a_seal() {
 fn aborted_put_that_overwrites_a_seal_needs_no_repair() {
     for shard_count in [1, 3] {
         run_with_shards(4, shard_count, async |fixture| {
+            fixture.workload.cluster.allow_late_segments();
             let cluster = &fixture.workload.cluster;
             let late_segments = fixture.seal_without_last_segment().await?;
             fixture.put_objects(late_segments.clone());
@@ -654,6 +655,7 @@ fn check_segment_over_seal(damage_manifest: fn(&Fixture, Objects)) {
         standby_count: 1,
     };
     run_without_flushes(8, topology, async |fixture| {
+        fixture.workload.cluster.allow_late_segments();
         let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
         sleep(SECOND).await;
         let remaining_objects = cluster.store.list_objects();
