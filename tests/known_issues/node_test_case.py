@@ -52,11 +52,11 @@ def run_store() -> Iterator[Server]:
 
 
 @contextmanager
-def run_node(arguments: Sequence[str] = (), store: Server | None = None) -> Iterator[Server]:
+def run_node(arguments: Sequence[str] = (), store: Server | None = None, node_id: str = "node-0") -> Iterator[Server]:
     """Runs a node on the prefix `freshdex/test` of `store`, or of a new store."""
     with ExitStack() as stack:
         store = store or stack.enter_context(run_store())
-        options = ["--node-id=node-0", "--cores=2", "--peer-listen=127.0.0.1:0"]
+        options = [f"--node-id={node_id}", "--cores=2", "--peer-listen=127.0.0.1:0"]
         options += ["--store=s3://freshdex/test", f"--store-endpoint={store.url}", *arguments]
         node = stack.enter_context(run_server("node", "--cache-dir", options, r"http=(\S+) "))
         # A node with API keys answers 401.

@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from expected_failure import check_promise, expect_failure
-from node_test_case import SharedNodeTestCase
+from node_test_case import SharedNodeTestCase, run_node, run_store
 from servers import Json
 from test_open_limits import MemoryTestCase
 
@@ -81,6 +81,24 @@ class OutputTest(OutputTestCase):
             ] * 400
         with self.check_memory():
             self.send_large_request("POST", "/_bulk", lines)
+
+
+class MixedMemoryTest(MemoryTestCase):
+    def setUp(self) -> None:
+        store = self.enterContext(run_store())
+        self.node = self.enterContext(run_node([f"--memory-mib={self.memory_mib}"], store))
+        self.gateway = self.enterContext(run_node(["--memory-mib=16384"], store, "node-1"))
+
+    @expect_failure
+    def test_scripts_through_a_larger_node_fit_memory(self) -> None:
+        self.require_success("GET", "/_cluster/health?wait_for_nodes=2&timeout=60s")
+        properties = {"history": {"type": "keyword", "index": False, "doc_values": False}}
+        self.create_index("shop", properties, [{"history": "h" * (1 << 20)}])
+        self.require_success("GET", "/_cluster/health?wait_for_active_shards=2&timeout=60s")
+        lines = [{"update": {"_id": 0}}, {"script": "ctx._source.history += 'e'"}] * 900
+        with self.check_memory():
+            self.gateway.send_request("POST", "/shop/_bulk", lines)
+            self.send_large_request("GET", "/shop/_count")
 
 
 class CpuTimeTest(SharedNodeTestCase):
