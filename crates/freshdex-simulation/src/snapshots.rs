@@ -131,7 +131,12 @@ impl Operator {
 
     /// Starts three nodes whose wall clocks are right, with an index of two shards.
     pub async fn start_synchronized_cluster(random: Random) -> Result<Self> {
-        let cluster = Cluster::start(random, create_node_config(), 0);
+        Self::start_configured_cluster(random, create_node_config()).await
+    }
+
+    /// Like [`Self::start_synchronized_cluster`], with `config` on every node.
+    pub async fn start_configured_cluster(random: Random, config: NodeConfig) -> Result<Self> {
+        let cluster = Cluster::start(random, config, 0);
         cluster.synchronize_wall_clocks();
         (0..3).for_each(|machine| cluster.start_node(machine));
         Self::create(&Workload::create(cluster, 2, 1).await?).await

@@ -5,7 +5,7 @@
 **Cause.** A window's start was one wall reading minus the retention.
 
 **Fix.** `catalog/measured_time.rs` counts time only while the coordinator's monotonic clock, its wall clock and the cluster clock agree, and a window releases what is older than that. From cluster version 5 the catalog has those
-intervals. Below it, each coordinator derives them from the stored wall readings.
+intervals. Below it, [only the current term counts](clock-ahead-at-upgrade-deletes-history.md).
 
 Two simpler rules were rejected. The cluster clock alone follows a forward step of any node's wall clock. Limiting the start's speed still releases an hour of a young history during an hour with a wrong clock, and never catches up after the retention is lowered.
 

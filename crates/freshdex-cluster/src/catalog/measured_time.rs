@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
+use freshdex_core::schema::encoding::is_default;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,9 @@ pub(crate) struct Interval {
     end_micros: u64,
     /// The cluster clock has skipped the range since the previous interval. Otherwise that range is only unmeasured.
     follows_jump: bool,
+    /// Derived from wall readings, without a monotonic clock. It may have lasted less, so it only serves to convert times.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_estimated: bool,
 }
 
 /// What is known about one value of the cluster clock.
@@ -52,7 +56,8 @@ impl MeasuredTime {
     /// Returns the last timestamp after which at least `age` has been measured.
     pub(crate) fn find_timestamp(&self, age: Duration) -> Option<Timestamp> {
         let mut remaining_micros = age.as_micros() as u64;
-        self.0.iter().rev().find_map(|interval| {
+        let intervals = self.0.iter().filter(|interval| !interval.is_estimated);
+        intervals.rev().find_map(|interval| {
             let length_micros = interval.end_micros - interval.start_micros;
             if remaining_micros <= length_micros {
                 return Some(Timestamp::end_of_micros(
@@ -73,11 +78,12 @@ impl MeasuredTime {
         }
     }
 
-    fn start_interval(&mut self, start_micros: u64, length_micros: u64, follows_jump: bool) {
+    fn start_interval(&mut self, start_micros: u64, follows_jump: bool) {
         self.0.push(Interval {
             start_micros,
-            end_micros: start_micros + length_micros,
+            end_micros: start_micros,
             follows_jump,
+            is_estimated: false,
         });
     }
 }
@@ -92,7 +98,7 @@ pub(crate) struct TimeMeter {
 }
 
 impl TimeMeter {
-    /// Below cluster version 5 nothing is `stored`, and the intervals are those in which the readings of `wall_clock` agree.
+    /// Below cluster version 5 nothing is `stored`, and the earlier intervals are estimated from the readings of `wall_clock`.
     /// `renewed_interval` is from the lease record.
     pub(crate) fn new(
         stored: &MeasuredTime,
@@ -114,10 +120,15 @@ impl TimeMeter {
             {
                 let length_micros = (end.wall_micros.saturating_sub(start.wall_micros))
                     .min(end.cluster_micros.saturating_sub(start.cluster_micros));
-                measured.start_interval(start.cluster_micros, length_micros, true);
+                measured.0.push(Interval {
+                    start_micros: start.cluster_micros,
+                    end_micros: start.cluster_micros + length_micros,
+                    follows_jump: true,
+                    is_estimated: true,
+                });
             }
         }
-        measured.start_interval(reading.cluster_micros, 0, stored.is_empty());
+        measured.start_interval(reading.cluster_micros, stored.is_empty());
         Self {
             measured,
             origin: (reading, now),
@@ -136,8 +147,7 @@ impl TimeMeter {
         elapsed_micros.sort();
         let [lowest_micros, _, highest_micros] = elapsed_micros;
         if highest_micros - lowest_micros > MAX_DIVERGENCE_MICROS {
-            self.measured
-                .start_interval(reading.cluster_micros, 0, true);
+            self.measured.start_interval(reading.cluster_micros, true);
             (self.origin, self.export_time) = ((reading, now), None);
         } else if let Some(last) = self.measured.0.last_mut() {
             last.end_micros =

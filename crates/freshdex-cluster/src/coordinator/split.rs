@@ -116,8 +116,15 @@ impl Coordinator {
             .and_then(|index| index.split)
         {
             Some(split) => {
-                self.end_split(split, split.source_id);
-                self.delete_index(split.successor_id)
+                // The hidden index goes first. Otherwise it would count as a later index of the same name.
+                let (hidden_id, visible_id) = match split.phase {
+                    SplitPhase::Preloading | SplitPhase::Closed => {
+                        (split.successor_id, split.source_id)
+                    }
+                    SplitPhase::Switched => (split.source_id, split.successor_id),
+                };
+                self.end_split(split, hidden_id);
+                self.delete_index(visible_id)
             }
             None => self.delete_index(index_id),
         }

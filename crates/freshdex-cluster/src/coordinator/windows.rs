@@ -280,7 +280,9 @@ impl Coordinator {
                 .window
                 .as_ref()
                 .and_then(|other| other.pending_revision);
-            if !index.is_hidden() && self.is_known_to_owners(pending_revision, [index_id]) {
+            // Only a later flush adds the first restore point, and a closed index may have committed its last one.
+            let can_flush = !index.is_hidden() && !self.state.is_index_closed(index_id);
+            if can_flush && self.is_known_to_owners(pending_revision, [index_id]) {
                 self.start_window(index_id);
             }
             if entry.restore.is_some() && is_restored {

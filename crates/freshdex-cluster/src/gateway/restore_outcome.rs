@@ -8,6 +8,7 @@ use freshdex_core::{Error, Result};
 
 use super::Gateway;
 use super::stale_reads::Freshness;
+use crate::catalog::retention::RestoreSource;
 use crate::coordinator::view::View;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,7 +34,13 @@ impl Gateway {
             let lost_shard_ids = match self.find_serving_view(&current.index).await {
                 Some(view) => {
                     let shard_ids = Vec::from_iter(view.routing.list_lost_shards(current.index.id));
-                    if shard_ids.is_empty() && view.can_read_all_shards(current.index.id) {
+                    // The catalog keeps the snapshot from being deleted until a later write.
+                    let source = state.retention.find_restore(current.index.id);
+                    let uses_repository = matches!(source, Some(RestoreSource::Repository { .. }));
+                    if shard_ids.is_empty()
+                        && view.can_read_all_shards(current.index.id)
+                        && !uses_repository
+                    {
                         return Ok(());
                     }
                     shard_ids
@@ -64,6 +71,11 @@ impl Gateway {
             }
             self.runtime.sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the restore of `index` has ended. It waits only if every shard has an owner that serves.
+    pub(super) async fn await_restore_end(&self, index: &Index) -> bool {
+        self.find_serving_view(index).await.is_some() && self.wait_until_served(index).await.is_ok()
     }
 
     /// Returns a confirmed view once each shard of `index` has an owner, with or without a table.

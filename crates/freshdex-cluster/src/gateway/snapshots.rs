@@ -354,6 +354,7 @@ impl SnapshotService for Gateway {
             if let Some(RestoreSource::Repository { snapshot_id, .. }) =
                 state.retention.find_restore(*index_id)
                 && snapshot_ids.contains(snapshot_id)
+                && !self.await_restore_end(&index.index).await
             {
                 return Err(Error::invalid_request(format!(
                     "index [{}] is being restored from the snapshot",

@@ -29,7 +29,11 @@ fn run_with_operator(seed_count: u64, scenario: impl AsyncFn(u64, Operator) -> R
     });
 }
 
-async fn set_wall_clock_error(cluster: &Cluster, error_seconds: i64, restarts: bool) -> Result<()> {
+pub(super) async fn set_wall_clock_error(
+    cluster: &Cluster,
+    error_seconds: i64,
+    restarts: bool,
+) -> Result<()> {
     if restarts {
         cluster.kill_all_nodes();
         (0..3).for_each(|machine| cluster.start_node(machine));
