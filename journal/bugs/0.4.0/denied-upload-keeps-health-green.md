@@ -1,0 +1,9 @@
+# Health omitted a flush or merge whose upload kept failing
+
+**Found by** the tester of the rebuild and disk fixes: the store answered each PUT of a table file with 403. After 60 s, health was green, and `_flush` had no response.
+
+**Cause.** `upload_chunk` retries without a limit and returns no error, so the job records no failure.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_health_names_a_flush_whose_upload_is_denied` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

@@ -1,0 +1,176 @@
+"""Rebuilds that revert a change of the mapping, caches that stay full, and failing uploads that health omits."""
+
+import os
+from collections.abc import Callable
+
+from cluster_harness import (
+    SETUP_TIMEOUT_SECONDS,
+    Cluster,
+    ClusterTest,
+    SetupError,
+    create_bulk,
+    encode_store_error,
+    load_concurrent_tests,
+    poll_result,
+    repeat_test,
+    require_result,
+)
+from expected_failure import check_promise, expect_failure
+from servers import Json
+
+load_tests = load_concurrent_tests
+
+ROW_COUNT = 5000
+TASK_PATH = "/_freshdex/rebuild/shop"
+
+
+def create_mappings(ignore_above: int, **parameters: str) -> Json:
+    fields = {"raw": {"type": "keyword", "ignore_above": ignore_above}}
+    return {"properties": {"title": {"type": "text", "fields": fields, **parameters}}}
+
+
+def start_rebuild(cluster: Cluster, mappings: Json) -> None:
+    cluster.fetch_json("POST", f"{TASK_PATH}?wait_for_completion=false", {"mappings": mappings})
+
+
+def send_bulk(cluster: Cluster, row_ids: range) -> bool:
+    """Returns whether every row was acknowledged."""
+    response = cluster.send_request("POST", "/shop/_bulk", create_bulk(row_ids, {"blob_bytes": 50_000}))
+    return response.status == 200 and not response.body["errors"]
+
+
+def get_visited_count(cluster: Cluster) -> int:
+    return int(cluster.fetch_json("GET", TASK_PATH)["task"]["status"].get("visited", 0))
+
+
+def check_writes_resume(cluster: Cluster) -> None:
+    def accepts_writes() -> bool:
+        return cluster.send_request("PUT", "/shop/_doc/1", {"title": "lamp"}, timeout_seconds=15).status == 200
+
+    check_promise(poll_result(accepts_writes, 60, 1), True)
+
+
+class RebuildTest(ClusterTest):
+    def start_text_rebuild(self, row_count: int) -> Cluster:
+        """The cache has 40 MiB, of which 1,000 rows take 2.7 MiB before the rebuild."""
+        self.require_mounts()
+        cluster = self.create_cluster()
+        cluster.cache_mib = 40
+        cluster.start_nodes()
+        cluster.create_index("shop", 1, {"dynamic": False, "properties": {"title": {"type": "text"}}})
+        for first_id in range(0, row_count, 500):
+            lines: list[Json] = []
+            for row_id in range(first_id, first_id + 500):
+                lines += create_bulk([row_id], {"title": os.urandom(400).hex(" ", 5)})
+            cluster.fetch_json("POST", "/shop/_bulk", lines)
+        cluster.fetch_json("POST", "/shop/_flush")
+        start_rebuild(cluster, {"properties": {"title": {"type": "text", "analyzer": "whitespace"}}})
+        return cluster
+
+    @expect_failure
+    def test_repeated_parameter_of_a_rebuilt_field_keeps_its_later_value(self) -> None:
+        cluster, title = self.start_cluster(), "a desk lamp of brass"
+        cluster.create_index("shop", 1, create_mappings(10))
+        cluster.write_rows("shop", [1], title="lamp")
+        cluster.fetch_json("POST", "/_freshdex/merges/pause")
+        start_rebuild(cluster, create_mappings(10, analyzer="english"))
+        cluster.fetch_json("PUT", "/shop/_mapping", create_mappings(100))
+        cluster.write_rows("shop", [2], title=title)
+        cluster.fetch_json("POST", "/_freshdex/merges/resume")
+        require_result(lambda: cluster.fetch_json("GET", TASK_PATH).get("response"), "a completed rebuild")
+        check_promise(cluster.fetch_json("POST", "/shop/_count", {"query": {"term": {"title.raw": title}}})["count"], 1)
+
+    @expect_failure
+    @repeat_test
+    def test_writes_resume_if_the_cache_fills_after_the_switch(self) -> None:
+        """The old values take 12 MiB of the cache, and the further rows 10 MiB."""
+        cluster = self.start_text_rebuild(ROW_COUNT)
+
+        def has_switched() -> bool:
+            return "whitespace" in str(cluster.fetch_json("GET", "/shop/_mapping"))
+
+        def has_visited_all_rows() -> bool:
+            return get_visited_count(cluster) == ROW_COUNT or has_switched()
+
+        poll_result(has_visited_all_rows, SETUP_TIMEOUT_SECONDS, 0.005)
+        # The pause only holds the task between its passes.
+        cluster.fetch_json("POST", "/_freshdex/merges/pause")
+        require_result(has_switched, "the new mapping")
+        for first_id, row_count in (ROW_COUNT, 80), (2 * ROW_COUNT, 320):
+            cluster.fetch_json("POST", "/shop/_flush")
+            cluster.write_rows("shop", range(first_id, first_id + row_count), blob_bytes=50_000)
+        cluster.fetch_json("POST", "/shop/_flush")
+        if cluster.fetch_json("GET", TASK_PATH)["completed"]:
+            raise SetupError("expected a running task while merges are paused")
+        cluster.fetch_json("POST", "/_freshdex/merges/resume")
+        check_writes_resume(cluster)
+
+    @expect_failure
+    @repeat_test
+    def test_writes_resume_after_the_cancellation_of_a_rebuild_on_a_full_cache(self) -> None:
+        """The rows take 22 MiB of the cache, the further rows 6 MiB, and the pending field at least 7 MiB."""
+        cluster = self.start_text_rebuild(8000)
+        poll_result(lambda: get_visited_count(cluster) >= 3000, SETUP_TIMEOUT_SECONDS, 0.02)
+        cluster.write_rows("shop", range(8000, 8260), blob_bytes=50_000)
+        cluster.wait_for_reason("no dead bytes")
+        task_number = cluster.fetch_json("GET", TASK_PATH)["task"]["id"]
+        cluster.fetch_json("POST", f"/_tasks/rebuild:{task_number}/_cancel")
+        check_writes_resume(cluster)
+
+
+class FullCacheTest(ClusterTest):
+    def start_small_node(self) -> Cluster:
+        """The cache has 40 MiB, of which 1,000 rows of `send_bulk` take 24 MiB."""
+        self.require_mounts()
+        cluster = self.create_cluster()
+        cluster.cache_mib = 40
+        cluster.start_nodes()
+        cluster.create_index("shop", 1, {"dynamic": False})
+        return cluster
+
+    @expect_failure
+    @repeat_test
+    def test_delete_by_query_frees_a_full_cache(self) -> None:
+        cluster, row_count = self.start_small_node(), 0
+
+        def write_new_rows() -> bool:
+            return send_bulk(cluster, range(row_count, row_count + 40))
+
+        while poll_result(write_new_rows, 10):
+            row_count += 40
+        cluster.wait_for_reason("no dead bytes")
+        body = {"query": {"ids": {"values": list(map(str, range(0, row_count, 2)))}}}
+        parameters = "wait_for_completion=false&scroll_size=20&requests_per_second=40"
+        cluster.fetch_json("POST", f"/shop/_delete_by_query?{parameters}", body)
+        check_promise(poll_result(lambda: cluster.fetch_json("POST", "/shop/_count", body)["count"] == 0, 80, 1), True)
+
+    @expect_failure
+    @repeat_test
+    def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space(self) -> None:
+        cluster = self.start_small_node()
+        for first_id in range(0, 1000, 40):
+            cluster.write_rows("shop", range(first_id, first_id + 40), blob_bytes=50_000)
+        cluster.fetch_json("POST", "/shop/_flush")
+        if poll_result(lambda: send_bulk(cluster, range(1000, 1700)), 10):
+            poll_result(cluster.get_reasons, 15)
+        check_promise(poll_result(lambda: cluster.send_request("DELETE", "/shop/_doc/1").status == 200, 60, 1), True)
+
+
+class FailingJobTest(ClusterTest):
+    @expect_failure
+    def test_health_names_a_flush_whose_upload_is_denied(self) -> None:
+        cluster, is_denied = self.create_cluster(), self.create_event()
+
+        def deny_table_files(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
+            if method != "PUT" or "/files/" not in path:
+                return forward_request()
+            is_denied.set()
+            return encode_store_error(403, "AccessDenied")
+
+        cluster.intercept_requests(deny_table_files)
+        cluster.start_nodes()
+        cluster.create_index("shop")
+        cluster.write_rows("shop", range(100))
+        cluster.send_request("POST", "/shop/_flush", timeout_seconds=5)
+        require_result(is_denied.is_set, "a denied upload")
+        check_promise(poll_result(lambda: "maintenance is blocked" in cluster.get_reasons(), 45), True)
