@@ -220,7 +220,6 @@ class RestoreTest(ClusterTest):
         if status != 400:
             check_promise((status, target.read_row_ids("copy", 10)), (200, set(range(10))))
 
-    @expect_failure
     @repeat_test
     def test_later_clock_that_is_slightly_behind_adds_no_write_to_a_restore(self) -> None:
         cluster = self.start_cluster()
