@@ -26,15 +26,18 @@ const CHILD_PATCH: &str =
     "for (v in ctx._source.variants) { if (v.sku == params.sku) { v.stock = params.stock } }";
 
 /// Version 5 has changed the methods that they call. `$` stands for the source.
-const SCRIPTS: [&str; 8] = [
+const SCRIPTS: [&str; 11] = [
     "def m = $.m; for (e in new ArrayList(m.entrySet())) { m.remove(e.key); m[e.key.toLowerCase()] = e.value } $.r = m",
     "$.r = $.m.keySet(); $.m.remove('A')",
-    "$.r = $.m.keySet().equals($.n.keySet())",
+    "$.r = ['A': 1, 'B': 2].keySet().equals(['B': 2, 'A': 1].keySet())",
     "$.r = $.l.subList(0, 1); $.l[0] = 9",
     "$.r = $.v.stream().skip(1).findFirst().map(v -> v.price).orElse(99)",
     "$.r = $.e.stream().mapToInt(x -> x).average().orElse(1) / 2",
     "def r = []; [1, 1, 2].stream().filter(x -> !r.contains(x)).forEach(x -> r.add(x)); $.r = r",
     "$.r = 'İ'.equalsIgnoreCase('i')",
+    "$.r = '🔥'.substring(0, 1).hashCode()",
+    "$.r = '' + Math.pow(1, 0.0 / 0)",
+    "$.r = [Long.MAX_VALUE, 1].stream().mapToLong(x -> x).average().getAsDouble()",
 ];
 
 /// It has aborted release 0.3.0.
@@ -111,7 +114,7 @@ async fn write_scripts(client: &Client) -> Result<()> {
         json!({"settings": {"history_retention": "35d"}, "mappings": {"dynamic": false}});
     create_index(client, "scripts", definition).await?;
     let source = json!({
-        "m": {"A": 1, "B": 2, "C": 3}, "n": {"C": 3, "B": 2, "A": 1},
+        "m": {"A": 1, "B": 2, "C": 3},
         "l": [3, 1, 2], "e": [], "v": [{"price": 15}, {}],
     });
     for (id, script) in SCRIPTS.iter().enumerate() {
@@ -192,6 +195,20 @@ async fn write_children(client: &Client) -> Result<()> {
         &[("update", "1", json!({"doc": {"seen": true}}))],
     )
     .await
+}
+
+/// Version 5 indexes these numbers as years.
+async fn write_years(client: &Client) -> Result<()> {
+    let properties =
+        json!({"day": {"type": "date"}, "start": {"type": "date", "null_value": 2020}});
+    create_index(
+        client,
+        "years",
+        json!({"mappings": {"properties": properties}}),
+    )
+    .await?;
+    let row = ("index", "1", json!({"day": 2022, "start": null}));
+    send_items(client, "years", &[row]).await
 }
 
 /// Version 5 counts the output of such appends toward a limit.
@@ -288,6 +305,7 @@ async fn generate_version_4_operations() -> Result<()> {
     client.post_json("/tenant-0/_flush", "").await?;
     write_scripts(client).await?;
     write_children(client).await?;
+    write_years(client).await?;
     write_appends(client).await?;
     write_rebuilds(client).await?;
     wait_until(Duration::from_secs(600), async || {
@@ -319,6 +337,7 @@ async fn generate_version_4_operations() -> Result<()> {
             "hidden",
             vec![json!({"sort": "_id", "aggs": {"stock": stock_sum}})],
         ),
+        ("years", vec![json!({"sort": ["day", "start"]})]),
         ("appends", Vec::new()),
         ("failed", Vec::new()),
         ("rebuilding", Vec::new()),
