@@ -3,8 +3,118 @@
 One entry per bug: what found it, how it showed, its cause, the fix and its test. [leads.md](leads.md) has the result of each unconfirmed lead.
 An *audit* is a round of exploratory tests of one area on real processes, named after that area. Its scripts are not in the repository.
 
-Together, the fixes cost 14% more CPU on one node and 39% on three. A single node's p99 rises by 84 ms for writes and 63 ms for searches, by the medians of
+Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three. A single node's p99 rises by 84 ms for writes and 63 ms for searches, by the medians of
 [three alternating runs](../earlier-measurements.md#shared-logs-against-020). The single fixes were not separated in those runs.
+
+## Found in release 0.3.0, or in the fixes for 0.4.0
+
+- [An added node did not end the refusals of full caches](0.4.0/added-node-does-not-relieve-full-caches.md)
+- [A limited key could enumerate other index names](0.4.0/alias-exclusion-reveals-index-names.md)
+- [Cancelling the rebuild that had filled a cache freed nothing (open)](0.4.0/cancelled-rebuild-keeps-cache-full.md)
+- [Case-insensitive ranges blocked the workers of large requests](0.4.0/case-folded-patterns-block-workers.md)
+- [With a history, each new field rewrote 17 definitions](0.4.0/catalog-grows-with-history.md)
+- [A deletion of recent rows deleted a row of 1970](0.4.0/change-by-query-takes-1970-for-year.md)
+- [A child patch aborted every node](0.4.0/child-patch-during-rebuild-crashes-nodes.md)
+- [A script lost its patch of a child](0.4.0/child-patch-lost-with-copy-to.md)
+- [A wall clock that was ahead at the upgrade released every history](0.4.0/clock-ahead-at-upgrade-deletes-history.md)
+- [A wall clock that was briefly ahead released every history](0.4.0/clock-ahead-deletes-history.md)
+- [A jump of the monotonic clock expired deletes early](0.4.0/clock-jump-revives-deleted-row.md)
+- [One closed index failed a whole `_mget`](0.4.0/closed-index-fails-whole-mget.md)
+- [A write that a closed index refused still changed the mapping](0.4.0/closed-index-write-adds-fields.md)
+- [Compiled patterns and synonyms counted toward no limit](0.4.0/compiled-analyzers-oom.md)
+- [Acknowledged completions exhausted the memory at every start](0.4.0/completion-contexts-crash-loop.md)
+- [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
+- [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
+- [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
+- [A delete by query on a full cache blocked its own deletes (open)](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
+- [A retained deleted index stopped the collection of later ones](0.4.0/deleted-index-never-collected.md)
+- [An index that was deleted right after getting a history was lost](0.4.0/deletion-discards-new-history.md)
+- [An index that was deleted during a split could not be restored to a later time](0.4.0/deletion-during-split-refuses-restore.md)
+- [Health omitted a flush or merge whose upload kept failing (open)](0.4.0/denied-upload-keeps-health-green.md)
+- [At cluster version 3, scripts with dotted keys deleted rows](0.4.0/dotted-default-deletes-row-during-upgrade.md)
+- [The shown `earliest_time` was often outside the history](0.4.0/earliest-time-expires.md)
+- [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
+- [`exists` ignored a stored child, so a deletion removed its row](0.4.0/exists-ignores-stored-child.md)
+- [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
+- [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
+- [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
+- [A failed rebuild kept a deleted row's key and value](0.4.0/failed-rebuild-keeps-deleted-value.md)
+- [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
+- [A rebuild changed the spelling of dotted keys](0.4.0/failed-rebuild-rewrites-dotted-keys.md)
+- [After one search had failed, later sorted searches omitted rows](0.4.0/failed-search-poisons-match-cache.md)
+- [Deleting a failed snapshot deletes another cluster's successful one](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
+- [A fold during a rebuild dropped rows from the sort index](0.4.0/fold-during-rebuild-drops-sort-index-entry.md)
+- [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
+- [A cache that filled after a rebuild's switch stayed full (open)](0.4.0/full-cache-blocks-second-rebuild-pass.md)
+- [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
+- [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
+- [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
+- [An import makes an empty cell match `false`](0.4.0/import-indexes-blank-as-false.md)
+- [An interrupted import reverts the rows of its rerun](0.4.0/import-rerun-reverted-after-partition.md)
+- [An import rounds lists of amounts to 7 digits](0.4.0/import-rounds-decimal-lists.md)
+- [`--max-errors` skips valid rows that the cluster refuses](0.4.0/import-skips-blocked-rows.md)
+- [One bulk that exceeded the free space stopped all writes and deletes (open)](0.4.0/large-bulk-exceeds-cache-forever.md)
+- [The last key of the key file cannot be revoked](0.4.0/last-removed-key-stays-valid.md)
+- [A map entry that is its own value aborted every node](0.4.0/map-entry-cycle-aborts-nodes.md)
+- [An old dotted key hid a row's children](0.4.0/nested-children-hidden-by-old-dotted-key.md)
+- [A document cost its children times all mapped nested fields](0.4.0/nested-fields-block-apply.md)
+- [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
+- [Deleting a snapshot erased a repository below `snapshots/`](0.4.0/nested_repository_deleted.md)
+- [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
+- [An overloaded shard left other clients' bulks incomplete](0.4.0/overloaded-shard-tears-bulk.md)
+- [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
+- [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
+- [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
+- [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
+- [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
+- [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
+- [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
+- [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
+- [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
+- [A rebuild into n-grams exhausted a node with many shards](0.4.0/rebuild-into-ngrams-crash-loop.md)
+- [The end of a rebuild reverted settings that had changed meanwhile](0.4.0/rebuild-lifts-later-write-block.md)
+- [The end of a rebuild reverted a later change of the mapping](0.4.0/rebuild-reverts-later-mapping.md)
+- [A rebuild reverted a parameter that its changed field only repeated (open)](0.4.0/rebuild-reverts-repeated-parameter.md)
+- [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
+- [`_reindex` with `op_type: create` deleted an existing row](0.4.0/reindex-create-deletes-existing-row.md)
+- [`_reindex` into n-grams failed on its own batch size](0.4.0/reindex-exceeds-bulk-analysis-limit.md)
+- [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
+- [A replaced coordinator confirmed a segment in the place of a lost seal](0.4.0/rejected-coordinator-loses-write.md)
+- [A repeated change of an alias did not wait for its former write index](0.4.0/repeated-alias-change-skips-barrier.md)
+- [A backup went into the cluster's own bucket](0.4.0/repository_ignores_bucket.md)
+- [A wall clock that had been behind made a restore include later writes](0.4.0/restore-after-clock-correction.md)
+- [A restore to a time returned an earlier index of that name](0.4.0/restore-gets-earlier-index.md)
+- [A restore to a time got a later mapping and later settings](0.4.0/restore-gets-later-definition.md)
+- [A restore to a time had a later write of a node that had missed an election](0.4.0/restore-has-write-of-isolated-node.md)
+- [A restore to a time exceeds the node's memory](0.4.0/restore-replay-exceeds-memory.md)
+- [A restore to a time fills the cache](0.4.0/restore-replay-fills-cache.md)
+- [A restore succeeded with a shard that could not open](0.4.0/restore-succeeds-without-shard.md)
+- [A restore to a time inside the shown history stays red](0.4.0/restore-to-earliest-time-stays-red.md)
+- [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
+- [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
+- [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)
+- [A script filter of `function_score` lost the best hits](0.4.0/script-filter-drops-best-hits.md)
+- [Supported script methods returned other values than Painless](0.4.0/script-library-differs-from-painless.md)
+- [A removed map entry lost its value](0.4.0/script-map-entry-loses-value.md)
+- [Capitalizing a title destroyed a leading emoji](0.4.0/script-replaces-surrogate-half.md)
+- [`search_after` skipped rows if the sort field's type differed](0.4.0/search-after-mixed-types.md)
+- [Concurrent bulks into `search_as_you_type` exhausted the memory](0.4.0/search-as-you-type-load-oom.md)
+- [A bulk of large n-gram documents exhausted a node with many shards](0.4.0/sharded-ngram-bulk-crash-loop.md)
+- [A guarded script failed on a row that does not match](0.4.0/shared-facet-script-loses-guard.md)
+- [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
+- [A snapshot could not be deleted right after its restore](0.4.0/snapshot-deletion-refused-after-restore.md)
+- [A snapshot succeeded with a file that the repository had lost](0.4.0/snapshot-reuses-lost-file.md)
+- [A chunk that started like an HTML tag was unreadable on SeaweedFS](0.4.0/sniffed_content_type.md)
+- [With a limit per key, a split with a merge backlog refuses writes for over 10 s (open)](0.4.0/split-refuses-writes-with-key-limit.md)
+- [A standby needed twice its shard's space, and never recovered](0.4.0/standby-cannot-adopt-merge.md)
+- [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
+- [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
+- [A limited key was refused its own index and alias](0.4.0/tenant-key-refused-own-index.md)
+- [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
+- [Wildcards selected closed indexes](0.4.0/wildcard-changes-closed-indexes.md)
+- [Writes committed after a change of the definition had returned](0.4.0/write-commits-after-block-returns.md)
+- [A year as a JSON number deleted the wrong rows](0.4.0/year-number-deletes-all-rows.md)
+- [A bound in the first hour of 1970 deleted rows with a year number](0.4.0/year-rows-deleted-with-epoch-bound.md)
 
 ## Lost or altered data
 

@@ -239,6 +239,23 @@ class RestoreTest(ClusterTest):
         check_promise(cluster.read_row_ids("copy"), set(range(10)))
 
     @expect_failure
+    @repeat_test
+    def test_clock_that_is_behind_after_an_outage_adds_no_write_to_a_restore(self) -> None:
+        cluster = self.start_cluster()
+        cluster.create_index("shop", history_retention="6h")
+        cluster.write_rows("shop", range(10))
+        cluster.kill_nodes(removes_caches=False)
+        time.sleep(2)
+        time_text = format_current_time()
+        time.sleep(2)
+        offset_wall_clock(cluster, -28)
+        cluster.start_nodes()
+        cluster.write_rows("shop", [10])
+        time.sleep(30)
+        cluster.fetch_json("POST", "/_freshdex/restore/shop/copy", {"time": time_text})
+        check_promise(cluster.read_row_ids("copy"), set(range(10)))
+
+    @expect_failure
     def test_successful_snapshot_reuses_no_corrupt_file(self) -> None:
         cluster, path = self.start_cluster(), "/_snapshot/backups/tuesday"
         cluster.create_index("shop")
