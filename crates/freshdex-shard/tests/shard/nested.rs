@@ -17,6 +17,7 @@ use freshdex_core::schema::rebuild::FieldStage;
 use freshdex_core::search::SourceFilter;
 use freshdex_row::{Evaluator, KeyState};
 use freshdex_script::Script;
+use freshdex_shard::MaintenanceStep;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -178,6 +179,15 @@ fn only_loops_over_one_key_are_recognized() {
 
 #[test]
 fn child_patches_equal_rewrites_of_the_array() {
+    compare_child_patches_with_rewrites(MaintenanceStep::RepairRowsV5 { max_bytes: 1 });
+}
+
+#[test]
+fn child_patches_equal_rewrites_of_the_array_with_repair_steps_before_v5() {
+    compare_child_patches_with_rewrites(MaintenanceStep::RepairRows { max_bytes: 1 });
+}
+
+fn compare_child_patches_with_rewrites(repair_step: MaintenanceStep) {
     let mut patched_count = 0;
     for seed in 0..45 {
         let definition = create_definition();
@@ -215,8 +225,8 @@ fn child_patches_equal_rewrites_of_the_array() {
                     let [total, title] =
                         [["long", "text"], ["double", "keyword"], ["keyword", "text"]][step % 3];
                     let request = json!({"mappings": {"properties": {"total": {"type": total}, "title": {"type": title}}}});
-                    advance_rebuild(&mut shard, &request);
-                    advance_rebuild(&mut rewritten_shard, &request);
+                    advance_rebuild(&mut shard, &request, repair_step);
+                    advance_rebuild(&mut rewritten_shard, &request, repair_step);
                 }
                 _ => {}
             }

@@ -45,8 +45,8 @@ pub fn apply_step(shard: &mut TestShard, step: MaintenanceStep) {
     shard.writer.apply_maintenance(timestamp, step).unwrap();
 }
 
-/// Starts the rebuild of `request`, or completes the running one.
-pub fn advance_rebuild(shard: &mut TestShard, request: &Value) {
+/// Starts the rebuild of `request`, or completes the running one with `repair_step`.
+pub fn advance_rebuild(shard: &mut TestShard, request: &Value, repair_step: MaintenanceStep) {
     match shard
         .definition
         .schema
@@ -57,7 +57,7 @@ pub fn advance_rebuild(shard: &mut TestShard, request: &Value) {
         None => _ = start_rebuild(shard, request),
         Some(version) => {
             while shard.writer.is_rebuilding() {
-                apply_step(shard, MaintenanceStep::RepairRowsV5 { max_bytes: 1 });
+                apply_step(shard, repair_step);
             }
             apply_action(shard, RebuildAction::Complete(version));
         }
