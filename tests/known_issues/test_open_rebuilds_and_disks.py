@@ -1,4 +1,4 @@
-"""Rebuilds that revert a change of the mapping, caches that stay full, and failing uploads that health omits."""
+"""Rebuilds during a change of the mapping, full caches, and denied uploads."""
 
 import os
 from collections.abc import Callable
@@ -80,7 +80,6 @@ class RebuildTest(ClusterTest):
         require_result(lambda: cluster.fetch_json("GET", TASK_PATH).get("response"), "a completed rebuild")
         check_promise(cluster.fetch_json("POST", "/shop/_count", {"query": {"term": {"title.raw": title}}})["count"], 1)
 
-    @expect_failure
     @repeat_test
     def test_writes_resume_if_the_cache_fills_after_the_switch(self) -> None:
         """The old values take 12 MiB of the cache, and the further rows 10 MiB."""
@@ -105,7 +104,6 @@ class RebuildTest(ClusterTest):
         cluster.fetch_json("POST", "/_freshdex/merges/resume")
         check_writes_resume(cluster)
 
-    @expect_failure
     @repeat_test
     def test_writes_resume_after_the_cancellation_of_a_rebuild_on_a_full_cache(self) -> None:
         """The rows take 22 MiB of the cache, the further rows 6 MiB, and the pending field at least 7 MiB."""
@@ -128,7 +126,6 @@ class FullCacheTest(ClusterTest):
         cluster.create_index("shop", 1, {"dynamic": False})
         return cluster
 
-    @expect_failure
     @repeat_test
     def test_delete_by_query_frees_a_full_cache(self) -> None:
         cluster, row_count = self.start_small_node(), 0
@@ -144,7 +141,6 @@ class FullCacheTest(ClusterTest):
         cluster.fetch_json("POST", f"/shop/_delete_by_query?{parameters}", body)
         check_promise(poll_result(lambda: cluster.fetch_json("POST", "/shop/_count", body)["count"] == 0, 80, 1), True)
 
-    @expect_failure
     @repeat_test
     def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space(self) -> None:
         cluster = self.start_small_node()
@@ -157,7 +153,6 @@ class FullCacheTest(ClusterTest):
 
 
 class FailingJobTest(ClusterTest):
-    @expect_failure
     def test_health_names_a_flush_whose_upload_is_denied(self) -> None:
         cluster, is_denied = self.create_cluster(), self.create_event()
 

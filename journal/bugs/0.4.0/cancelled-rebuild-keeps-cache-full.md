@@ -4,6 +4,8 @@
 
 **Cause.** A shard adopts the schema that retires the pending fields only with a batch, and a full cache refuses writes.
 
-**Open.** No fix has been tried.
+**Fix.** The coordinator commits an empty batch after a task that it supervises has failed or was cancelled.
+
+**Open.** If the coordinator changes before that batch, the values stay until the next write or delete.
 
 **Test.** `test_writes_resume_after_the_cancellation_of_a_rebuild_on_a_full_cache` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

@@ -4,6 +4,7 @@
 
 **Cause.** Merges for disk space rewrite files that the task's snapshot keeps, so they consume the reserve and free nothing.
 
-**Open.** No fix has been tried.
+**Fix.** An owner that cannot free space [accepts deletes](large-bulk-exceeds-cache-forever.md), so the task ends and releases its snapshot. The merges still consume the reserve meanwhile.
+The trigger depends on timing: the test has also passed without the fix.
 
 **Test.** `test_delete_by_query_frees_a_full_cache` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

@@ -4,6 +4,8 @@
 
 **Cause.** `upload_chunk` retries without a limit and returns no error, so the job records no failure.
 
-**Open.** No fix has been tried.
+**Fix.** Each 401 or 403 for a table file counts as a failure of its job, while the upload keeps retrying.
+
+**Open.** A denied PUT of the manifest, and other errors of the store, are not reported this way.
 
 **Test.** `test_health_names_a_flush_whose_upload_is_denied` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** An owner that accepted only deletes planned no step of a rebuild, not even of the second pass, which frees the space. The disk budget introduced this.
 
-**Open.** No fix has been tried.
+**Fix.** The owner withholds only the steps that fill pending fields.
 
 **Test.** `test_writes_resume_if_the_cache_fills_after_the_switch` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

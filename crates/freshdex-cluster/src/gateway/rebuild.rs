@@ -4,6 +4,7 @@
 //! The shards' progress is in their logs and the task is in the catalog, so this keeps no state. It runs on the coordinator's
 //! node. That only avoids duplicate work: each action names the version that it applies to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,20 @@ fn find_unfit_row(index: &Index) -> Option<(u64, &str, UnfitRow<'_>)> {
         return None;
     };
     Some((task.number, reason, UnfitRow::parse_reason(reason)?))
+}
+
+fn has_running_rebuild(index: &Index) -> bool {
+    let schema = &index.definition.schema;
+    schema.pending_mapping.is_some() || schema.find_running_task().is_some()
+}
+
+/// Returns whether the last task of `index` has failed or was cancelled.
+fn has_aborted_rebuild(index: &Index) -> bool {
+    let task = index.definition.schema.rebuild_task.as_ref();
+    matches!(
+        task.and_then(|task| task.end.as_ref()),
+        Some((_, RebuildOutcome::Failed(_) | RebuildOutcome::Cancelled))
+    )
 }
 
 impl Gateway {
@@ -92,6 +107,8 @@ impl Gateway {
     }
 
     async fn advance_rebuilds(&self) {
+        // An index stays until its shards have adopted the schema that ends its task.
+        let mut supervised_ids = BTreeSet::new();
         loop {
             let state = self.endpoint.state.load_full();
             let is_coordinator = state.coordinator == self.endpoint.member.id;
@@ -99,22 +116,40 @@ impl Gateway {
                 .take_while(|_| is_coordinator)
                 .map(|state| &state.index)
                 .filter(|index| {
-                    let schema = &index.definition.schema;
-                    schema.pending_mapping.is_some() || schema.find_running_task().is_some()
+                    has_running_rebuild(index)
+                        || (supervised_ids.contains(&index.id) && has_aborted_rebuild(index))
                 });
             let indexes = Vec::from_iter(indexes.cloned());
             drop(state);
+            supervised_ids = indexes.iter().map(|index| index.id).collect();
             if indexes.is_empty() {
                 self.endpoint.catalog_signal.notified().await;
                 continue;
             }
-            for result in join_all(indexes.iter().map(|index| self.advance_rebuild(index))).await {
-                if let Err(error) = result {
-                    tracing::debug!(%error, "a rebuild will be checked again");
+            let results = join_all(indexes.iter().map(|index| async move {
+                match has_running_rebuild(index) {
+                    true => self.advance_rebuild(index).await,
+                    false => self.retire_pending_fields(index).await,
+                }
+            }));
+            for (index, result) in indexes.iter().zip(results.await) {
+                match result {
+                    Ok(()) if has_running_rebuild(index) => {}
+                    Ok(()) => _ = supervised_ids.remove(&index.id),
+                    Err(error) => tracing::debug!(%error, "a rebuild will be checked again"),
                 }
             }
             self.runtime.sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A shard removes the values of an aborted rebuild only after a batch, and an idle index or a full cache gets none.
+    async fn retire_pending_fields(&self, index: &Index) -> Result<()> {
+        let commit = self.commit_empty_batch(index);
+        let result = self.runtime.run_with_timeout(PROGRESS_TIMEOUT, commit);
+        (result.await)
+            .unwrap_or_else(|| Err(Error::unavailable("an empty batch has timed out")))
+            .map(drop)
     }
 
     async fn advance_rebuild(&self, index: &Index) -> Result<()> {

@@ -286,7 +286,14 @@ impl Engine {
                 log_bytes => log_bytes.max(self.statistics.tiers.memtable_bytes),
             });
         self.update_disk_share();
-        self.disk_pressure = match self.disk_share.admission {
+        let admission = match self.disk_share.admission {
+            // Only deletes can end such a shortage. The backlog pressure bounds their memory.
+            DiskAdmission::NoWrites if self.storage.has_permanent_disk_shortage() => {
+                DiskAdmission::OnlyDeletes
+            }
+            admission => admission,
+        };
+        self.disk_pressure = match admission {
             _ if remote_owner.is_some() => 0.0,
             DiskAdmission::AllWrites(pressure) => pressure,
             // A gateway of an earlier release would take that pressure for a small window.
@@ -388,7 +395,7 @@ impl Engine {
             .filter(|_| self.get_backlog_pressure() == 0.0)
             .filter(|writer| match self.disk_share.admission {
                 DiskAdmission::AllWrites(_) => true,
-                DiskAdmission::OnlyDeletes => !writer.is_rebuilding(),
+                DiskAdmission::OnlyDeletes => !writer.is_filling_pending_fields(),
                 DiskAdmission::NoWrites => false,
             })?;
         self.reclamation.plan_step(

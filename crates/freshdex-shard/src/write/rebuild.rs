@@ -34,6 +34,11 @@ impl ShardWriter {
         self.reports_progress() && self.needs_repair()
     }
 
+    /// Returns whether the repair pass adds the values of pending fields, which takes space.
+    pub fn is_filling_pending_fields(&self) -> bool {
+        self.context.directory.layout.rebuild.is_running && self.needs_repair()
+    }
+
     fn reports_progress(&self) -> bool {
         let rebuild = &self.context.directory.layout.rebuild;
         rebuild.is_running || rebuild.is_last_completed

@@ -226,6 +226,14 @@ impl Store {
     }
 
     fn report_failure(&self, path: &str, error: &AttemptError) {
+        if let Some(observer) = &self.denial_observer
+            && let AttemptError::Failed(
+                object_store::Error::PermissionDenied { .. }
+                | object_store::Error::Unauthenticated { .. },
+            ) = error
+        {
+            observer(error.to_string());
+        }
         self.counters.failed_requests.fetch_add(1, Relaxed);
         let last_warning_time =
             Duration::from_micros(self.counters.last_warning_micros.load(Relaxed));

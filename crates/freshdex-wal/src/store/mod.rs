@@ -106,6 +106,8 @@ pub struct PacingRate {
     pub bytes_per_second: f64,
 }
 
+type DenialObserver = dyn Fn(String) + Send + Sync;
+
 /// A set of object stores that share one key space, partitioned by the hash of the key.
 #[derive(Clone)]
 pub struct Store {
@@ -121,6 +123,7 @@ pub struct Store {
     pub(crate) shared_objects: Arc<SharedObjectCache>,
     class: RequestClass,
     pacing_rate: Option<PacingRate>,
+    denial_observer: Option<Arc<DenialObserver>>,
     limits_key_writes: bool,
 }
 
@@ -145,6 +148,7 @@ impl Store {
             shared_objects: Arc::default(),
             class: RequestClass::General,
             pacing_rate: None,
+            denial_observer: None,
             limits_key_writes: false,
         }
     }
@@ -189,6 +193,14 @@ impl Store {
     pub fn with_pacing_rate(&self, pacing_rate: Option<PacingRate>) -> Self {
         Self {
             pacing_rate,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the same store, which passes the error of each attempt that gets 401 or 403 to `observer`, and retries.
+    pub fn with_denial_observer(&self, observer: impl Fn(String) + Send + Sync + 'static) -> Self {
+        Self {
+            denial_observer: Some(Arc::new(observer)),
             ..self.clone()
         }
     }

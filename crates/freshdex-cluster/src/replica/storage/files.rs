@@ -249,6 +249,17 @@ impl ShardFiles {
         }
     }
 
+    /// Returns a copy that passes the error of each denied store request to `observer`.
+    pub(super) fn with_denial_observer(
+        &self,
+        observer: impl Fn(String) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            store: self.store.with_denial_observer(observer),
+            ..self.clone()
+        }
+    }
+
     fn count_missing_bytes(&self, files: &[FileReference]) -> u64 {
         let cached_names = BTreeSet::from_iter(self.cache.list_cached_files());
         let missing_files = (files.iter()).filter(|file| !cached_names.contains(&file.name));

@@ -188,7 +188,7 @@ impl Maintainer<'_> {
             };
             let result = tokio::select! {
                 biased;
-                result = self.prepare_edit(kind, job) => result,
+                result = self.prepare_edit(kind, job_type, job) => result,
                 // Its upload would delay the last flush.
                 () = wait_until(self.host, || self.is_closed()), if kind != JobKind::Flush => {
                     (self.storage.signals.lock().job_failures).remove_failure(job_type);
@@ -397,7 +397,12 @@ impl Maintainer<'_> {
         }
     }
 
-    async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit, JobError> {
+    async fn prepare_edit(
+        &self,
+        kind: JobKind,
+        job_type: JobType,
+        job: Job,
+    ) -> Result<TableEdit, JobError> {
         if kind == JobKind::Flush {
             let now = self.storage.signals.lock().settled_through;
             let statistics = self.storage.shard.get_statistics(now);
@@ -418,13 +423,21 @@ impl Maintainer<'_> {
             .await?;
         let files = edit.list_new_files();
         let limit = &self.upload_limits[kind as usize];
+        let (storage, runtime) = (self.storage.clone(), self.host.runtime.clone());
+        let uploader = self.storage.files.with_denial_observer(move |message| {
+            let (job_failures, now) =
+                (&mut storage.signals.lock().job_failures, runtime.get_time());
+            job_failures.record_failure(job_type, now, Error::unavailable(message));
+            // The upload retries by itself, so the job is still running.
+            job_failures.record_start(job_type);
+        });
         if kind == JobKind::Flush {
-            self.storage.files.upload_files(files, limit).await?;
+            uploader.upload_files(files, limit).await?;
             (self.storage.signals.lock().flush_meter).finish_flush(self.host.runtime.get_time());
         } else {
             self.wait_for_first_freeze().await;
             self.storage
-                .upload_merge_output(self.host, files, limit)
+                .upload_merge_output(self.host, &uploader, files, limit)
                 .await?;
             let required_timestamp = edit.get_required_flushed_timestamp();
             self.storage.request_freeze(required_timestamp);

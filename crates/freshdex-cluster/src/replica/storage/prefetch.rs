@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 
 use super::ReplicaStorage;
+use super::files::ShardFiles;
 use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
 use crate::replica::disk_budget::SpacePurpose;
@@ -31,6 +32,7 @@ impl ReplicaStorage {
     pub(super) async fn upload_merge_output(
         &self,
         host: &Arc<ReplicaHost>,
+        uploader: &ShardFiles,
         files: &[FileReference],
         limit: &TransferLimit,
     ) -> Result<()> {
@@ -53,7 +55,7 @@ impl ReplicaStorage {
             )
         };
         let mut prefetches = join_all(standbys.map(request_prefetch)).map(drop).boxed();
-        let mut upload = self.files.upload_files(files, limit).boxed();
+        let mut upload = uploader.upload_files(files, limit).boxed();
         tokio::select! {
             biased;
             () = &mut prefetches => upload.await,
