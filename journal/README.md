@@ -33,7 +33,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [file-transfer](file-transfer.md) | Table files as chunks instead of multipart uploads |
 | [failover-and-overload](failover-and-overload.md) | Failure detection, takeover and admission |
 | [full-peak](full-peak.md) | What broke at 60M rows on separate machines, at 32 nodes and at 100 |
-| [earlier-measurements](earlier-measurements.md) | The runs before release 0.3.0: overload, slow nodes, splits, small memory and 32 machines |
+| [earlier-measurements](earlier-measurements.md) | The runs before release 0.4.0: overload, slow nodes, splits, small memory and 32 machines |
 | [release-machines](release-machines.md) | The full peak and its faults on 0.3.0; duplicated pages, and slots that long queries held |
 | [earlier-cluster-runs](earlier-cluster-runs.md) | The full peak with 8 shards, its failures, and 2 to 100 nodes |
 | [cluster-stability](cluster-stability.md) | Keeping one slow or lost node from overloading the others |
@@ -136,6 +136,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 
 | Entry | Decision |
 |---|---|
+| [time-breakdown](time-breakdown.md) | Where a request's time goes in release 0.4.0, against the store's limit |
 | [peak-stages](peak-stages.md) | The local peak's cost by stage, against the rooflines |
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [load-generator](load-generator.md) | A load generator that is not the bottleneck |

@@ -1,6 +1,18 @@
-# Measurements before release 0.3.0
+# Measurements before release 0.4.0
 
 [docs/performance.md](../docs/performance.md) has the present figures. Here, "current" is the code at the time of each run.
+
+## The local peak of 0.3.0 against 0.2.0
+
+250,000 writes/s + 15,000 searches/s on a 32-core AMD EPYC virtual machine, by the [present command](../docs/performance.md#one-machine), without a refusal. The releases alternate, and the p99s are those of the worst window and class.
+
+| Cluster | Release | Busy cores | Write p99, ms | Search p99, ms | PUT/s |
+|---|---|---|---|---|---|
+| Eight nodes, 8M rows in 4 shards with standbys, 60 s | 0.3.0 | **18.6, 15.3, 14.6** | **103, 164**, 99 | **21, 102**, 17 | 420 |
+| | 0.2.0 | 18.8, 19.3, 19.3 | **109**, 98, 99 | 19.6, 16, 17 | 829 |
+
+Eight nodes needed **0.80 of 0.2.0's CPU time** by the medians, against a target of two thirds, and **held the service levels in one run of three**; 0.2.0 held them in two.
+The host withheld CPU time in the three runs that missed, and over a core in the worst. A write was acknowledged after about 80 ms.
 
 ## Shared logs against 0.2.0
 

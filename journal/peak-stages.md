@@ -2,7 +2,7 @@
 
 ## Problem
 The local peak took 15.5-17.1 cores against 20-21 for 0.2.0, where the target is two thirds, and its write p99 was 100-101 ms against a limit of 100.
-**The CPU target is still missed.** [docs/performance.md](../docs/performance.md) has the final comparison.
+**The CPU target is still missed.** [earlier-measurements](earlier-measurements.md#the-local-peak-of-030-against-020) has the final comparison.
 
 ## Method
 - **Traced:** one run of the local peak on a quiet 32-core EPYC without AVX-512, with temporary trace points and `perf` at 49 Hz. It had the first four changes below.
