@@ -10,7 +10,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 
 - [An added node did not end the refusals of full caches](0.4.0/added-node-does-not-relieve-full-caches.md)
 - [A limited key could enumerate other index names](0.4.0/alias-exclusion-reveals-index-names.md)
-- [Cancelling the rebuild that had filled a cache freed nothing (open)](0.4.0/cancelled-rebuild-keeps-cache-full.md)
+- [Cancelling the rebuild that had filled a cache freed nothing](0.4.0/cancelled-rebuild-keeps-cache-full.md)
 - [Case-insensitive ranges blocked the workers of large requests](0.4.0/case-folded-patterns-block-workers.md)
 - [With a history, each new field rewrote 17 definitions](0.4.0/catalog-grows-with-history.md)
 - [A deletion of recent rows deleted a row of 1970](0.4.0/change-by-query-takes-1970-for-year.md)
@@ -42,32 +42,32 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
 - [A rebuild changed the spelling of dotted keys](0.4.0/failed-rebuild-rewrites-dotted-keys.md)
 - [After one search had failed, later sorted searches omitted rows](0.4.0/failed-search-poisons-match-cache.md)
-- [Deleting a failed snapshot deletes another cluster's successful one](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
+- [Deleting a failed snapshot deletes another cluster's successful one (open)](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
 - [A fold during a rebuild dropped rows from the sort index](0.4.0/fold-during-rebuild-drops-sort-index-entry.md)
-- [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
-- [A cache that filled after a rebuild's switch stayed full (open)](0.4.0/full-cache-blocks-second-rebuild-pass.md)
+- [Ordinary calls of three supported frameworks get 400 (open)](0.4.0/frameworks-get-400.md)
+- [A cache that filled after a rebuild's switch stayed full](0.4.0/full-cache-blocks-second-rebuild-pass.md)
 - [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
 - [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
 - [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
-- [An import makes an empty cell match `false`](0.4.0/import-indexes-blank-as-false.md)
-- [An interrupted import reverts the rows of its rerun](0.4.0/import-rerun-reverted-after-partition.md)
-- [An import rounds lists of amounts to 7 digits](0.4.0/import-rounds-decimal-lists.md)
-- [`--max-errors` skips valid rows that the cluster refuses](0.4.0/import-skips-blocked-rows.md)
+- [An import makes an empty cell match `false` (open)](0.4.0/import-indexes-blank-as-false.md)
+- [An interrupted import reverts the rows of its rerun (open)](0.4.0/import-rerun-reverted-after-partition.md)
+- [An import rounds lists of amounts to 7 digits (open)](0.4.0/import-rounds-decimal-lists.md)
+- [`--max-errors` skips valid rows that the cluster refuses (open)](0.4.0/import-skips-blocked-rows.md)
 - [One bulk that exceeded the free space stopped all writes and deletes (open)](0.4.0/large-bulk-exceeds-cache-forever.md)
-- [The last key of the key file cannot be revoked](0.4.0/last-removed-key-stays-valid.md)
+- [The last key of the key file cannot be revoked (open)](0.4.0/last-removed-key-stays-valid.md)
 - [A map entry that is its own value aborted every node](0.4.0/map-entry-cycle-aborts-nodes.md)
 - [An old dotted key hid a row's children](0.4.0/nested-children-hidden-by-old-dotted-key.md)
 - [A document cost its children times all mapped nested fields](0.4.0/nested-fields-block-apply.md)
 - [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
 - [Deleting a snapshot erased a repository below `snapshots/`](0.4.0/nested_repository_deleted.md)
 - [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
-- [An overloaded shard left other clients' bulks incomplete](0.4.0/overloaded-shard-tears-bulk.md)
+- [An overloaded shard left other clients' bulks incomplete (open)](0.4.0/overloaded-shard-tears-bulk.md)
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
 - [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
 - [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
-- [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
+- [A lost object of a pool lost acknowledged writes silently (open)](0.4.0/pools-lose-writes.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
 - [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
@@ -86,10 +86,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restore to a time returned an earlier index of that name](0.4.0/restore-gets-earlier-index.md)
 - [A restore to a time got a later mapping and later settings](0.4.0/restore-gets-later-definition.md)
 - [A restore to a time had a later write of a node that had missed an election](0.4.0/restore-has-write-of-isolated-node.md)
-- [A restore to a time exceeds the node's memory](0.4.0/restore-replay-exceeds-memory.md)
-- [A restore to a time fills the cache](0.4.0/restore-replay-fills-cache.md)
+- [A restore to a time exceeds the node's memory (open)](0.4.0/restore-replay-exceeds-memory.md)
+- [A restore to a time fills the cache (open)](0.4.0/restore-replay-fills-cache.md)
 - [A restore succeeded with a shard that could not open](0.4.0/restore-succeeds-without-shard.md)
-- [A restore to a time inside the shown history stays red](0.4.0/restore-to-earliest-time-stays-red.md)
+- [A restore to a time inside the shown history stays red (open)](0.4.0/restore-to-earliest-time-stays-red.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
 - [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)

@@ -126,46 +126,49 @@ class FullCacheTest(ClusterTest):
         cluster.create_index("shop", 1, {"dynamic": False})
         return cluster
 
-    @repeat_test
-    def test_delete_by_query_frees_a_full_cache(self) -> None:
-        cluster, row_count = self.start_small_node(), 0
-
-        def write_new_rows() -> bool:
-            return send_bulk(cluster, range(row_count, row_count + 40))
-
-        while poll_result(write_new_rows, 10):
-            row_count += 40
-        cluster.wait_for_reason("no dead bytes")
-        body = {"query": {"ids": {"values": list(map(str, range(0, row_count, 2)))}}}
-        parameters = "wait_for_completion=false&scroll_size=20&requests_per_second=40"
-        cluster.fetch_json("POST", f"/shop/_delete_by_query?{parameters}", body)
-        check_promise(poll_result(lambda: cluster.fetch_json("POST", "/shop/_count", body)["count"] == 0, 80, 1), True)
-
-    @repeat_test
-    def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space(self) -> None:
+    def send_oversized_bulk(self) -> Cluster:
         cluster = self.start_small_node()
         for first_id in range(0, 1000, 40):
             cluster.write_rows("shop", range(first_id, first_id + 40), blob_bytes=50_000)
         cluster.fetch_json("POST", "/shop/_flush")
         if poll_result(lambda: send_bulk(cluster, range(1000, 1700)), 10):
             poll_result(cluster.get_reasons, 15)
+        return cluster
+
+    @expect_failure
+    @repeat_test
+    def test_bulk_that_exceeds_the_free_space_blocks_no_later_write(self) -> None:
+        check_writes_resume(self.send_oversized_bulk())
+
+    @repeat_test
+    def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space(self) -> None:
+        cluster = self.send_oversized_bulk()
         check_promise(poll_result(lambda: cluster.send_request("DELETE", "/shop/_doc/1").status == 200, 60, 1), True)
 
 
 class FailingJobTest(ClusterTest):
     def test_health_names_a_flush_whose_upload_is_denied(self) -> None:
+        self.check_denied_flush("/files/")
+
+    @expect_failure
+    def test_health_names_a_flush_whose_manifest_is_denied(self) -> None:
+        self.check_denied_flush("/manifest")
+
+    def check_denied_flush(self, denied_path: str) -> None:
+        has_rows = self.create_event()
         cluster, is_denied = self.create_cluster(), self.create_event()
 
-        def deny_table_files(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
-            if method != "PUT" or "/files/" not in path:
+        def deny_puts(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
+            if method != "PUT" or denied_path not in path or not has_rows.is_set():
                 return forward_request()
             is_denied.set()
             return encode_store_error(403, "AccessDenied")
 
-        cluster.intercept_requests(deny_table_files)
+        cluster.intercept_requests(deny_puts)
         cluster.start_nodes()
         cluster.create_index("shop")
         cluster.write_rows("shop", range(100))
+        has_rows.set()
         cluster.send_request("POST", "/shop/_flush", timeout_seconds=5)
         require_result(is_denied.is_set, "a denied upload")
         check_promise(poll_result(lambda: "maintenance is blocked" in cluster.get_reasons(), 45), True)

@@ -4,7 +4,6 @@
 
 **Cause.** Merges for disk space rewrite files that the task's snapshot keeps, so they consume the reserve and free nothing.
 
-**Open.** It did not repeat in later runs of the script and the test, even on unfixed builds, so no fix is confirmed, and the test is a regular one.
-An owner that cannot free space now [accepts deletes](large-bulk-exceeds-cache-forever.md), which by the code lets the task end. The merges still consume the reserve meanwhile.
+**Open.** It did not repeat in later runs of the script and the test, even on unfixed builds, so no fix is confirmed. Deletes are now accepted on a full cache, which may end the stall.
 
-**Test.** `test_delete_by_query_frees_a_full_cache` in `tests/known_issues/test_open_rebuilds_and_disks.py`.
+**Test.** None. The tester's test depended on timing, and passed with and without the fixes.

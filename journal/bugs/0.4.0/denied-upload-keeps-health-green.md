@@ -8,4 +8,4 @@
 
 **Open.** A denied PUT of the manifest, and other errors of the store, are not reported this way.
 
-**Test.** `test_health_names_a_flush_whose_upload_is_denied` in `tests/known_issues/test_open_rebuilds_and_disks.py`.
+**Test.** `test_health_names_a_flush_whose_upload_is_denied` in `tests/known_issues/test_open_rebuilds_and_disks.py`. `test_health_names_a_flush_whose_manifest_is_denied` is the expected failure.

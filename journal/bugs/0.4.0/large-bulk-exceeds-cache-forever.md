@@ -10,4 +10,4 @@
 
 **Open.** The bulk is still accepted, because a gateway does not know an owner's free space. Other writes get 429 until rows are deleted or space is added.
 
-**Test.** `test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space` in `tests/known_issues/test_open_rebuilds_and_disks.py`.
+**Test.** `test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space` in `tests/known_issues/test_open_rebuilds_and_disks.py`. `test_bulk_that_exceeds_the_free_space_blocks_no_later_write` is the expected failure.
