@@ -115,6 +115,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Writes committed after a change of the definition had returned](0.4.0/write-commits-after-block-returns.md)
 - [A year as a JSON number deleted the wrong rows](0.4.0/year-number-deletes-all-rows.md)
 - [A bound in the first hour of 1970 deleted rows with a year number](0.4.0/year-rows-deleted-with-epoch-bound.md)
+- [Removing an index's aliases by a wildcard fails while an unrelated index is red](0.4.0/alias-wildcard-waits-for-unrelated-index.md)
+- [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
+- [During an upgrade, four kinds of scripts still store another value than Painless (open)](0.4.0/upgrade-guard-accepts-differing-scripts.md)
+- [After the upgrade, a search for a year as a number misses the rows that 0.3.0 found (open)](0.4.0/upgrade-hides-year-number-rows.md)
 
 ## Lost or altered data
 

@@ -21,7 +21,7 @@ The read beside the claim is covered only by the model. The seeded defect is `ep
 
 **The tester's script** repeats its attempt in one process until a write is lost, and its second attempt cannot form a cluster, also with 0.3.0. Four attempts in separate processes each replaced the seal, and acknowledged nothing.
 
-**Cost.** Each write waits for one more GET, 10-40 ms on the reference store, and the coordinator sends up to 100 more GETs a second. Three simulation tests of latency and request counts allow for exactly that.
+**Cost.** Each write waits for one more GET and its turn, which added 29 ms to the median of the local peak on a quiet host, and the coordinator sends up to 100 more GETs a second. Three simulation tests of latency and request counts allow for exactly that.
 Until an upgrade is complete, each busy shard of an upgraded node sends a GET per segment.
 
 **What the new schedules exposed.** An unhealthy coordinator released its lease before anybody claimed it, which delayed searches by 261 ms in `clock_jumps_cause_no_stale_read_and_lose_no_write`. It now asks a voter to claim first, like a drained one.

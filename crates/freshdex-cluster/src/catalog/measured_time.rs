@@ -78,6 +78,12 @@ impl MeasuredTime {
         }
     }
 
+    /// Returns the end of the last interval before `micros`.
+    pub(super) fn find_previous_end(&self, micros: u64) -> Option<u64> {
+        let position = self.0.partition_point(|other| other.end_micros < micros);
+        Some(self.0[..position].last()?.end_micros)
+    }
+
     fn start_interval(&mut self, start_micros: u64, follows_jump: bool) {
         self.0.push(Interval {
             start_micros,

@@ -87,7 +87,15 @@ impl WallClock {
             };
             // The unmeasured range after an earlier reading includes the outage before the next one.
             let is_certain = coverage == Coverage::Measured || next.is_none();
-            is_shown.then_some((is_certain, micros))
+            // That outage has ended once a later coordinator has started at a wall time within it.
+            let has_outage_ended = || {
+                let end_micros = measured.find_previous_end(micros).unwrap_or_default();
+                let start_micros =
+                    reading.wall_micros + end_micros.saturating_sub(reading.cluster_micros);
+                (self.0[index + 1..].iter())
+                    .any(|later| (start_micros..=wall_micros).contains(&later.wall_micros))
+            };
+            (is_shown && (is_certain || !has_outage_ended())).then_some((is_certain, micros))
         };
         let candidates = self.0.iter().enumerate().filter_map(find_showing_micros);
         let showing = candidates.max_by_key(|(is_certain, _)| *is_certain);

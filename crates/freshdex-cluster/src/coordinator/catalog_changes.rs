@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshdex_core::catalog::{
-    Access, AliasAction, AliasTable, CatalogChange, matches_name, resolve_name,
+    Access, AliasAction, AliasOperation, AliasTable, CatalogChange, resolve_name,
 };
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{IndexDefinition, Result};
@@ -64,9 +64,11 @@ impl Coordinator {
                     .iter()
                     .flat_map(|action| table.match_indexes(&action.indexes));
                 let names = BTreeSet::from_iter(matches.flatten());
+                // A removal takes no writes from an index that it does not name.
                 let is_named = |alias: &str| {
-                    let mut patterns = actions.iter().flat_map(|action| &action.aliases);
-                    patterns.any(|pattern| matches_name(pattern, alias))
+                    (actions.iter())
+                        .filter(|action| matches!(action.operation, AliasOperation::Add(_)))
+                        .any(|action| action.aliases.iter().any(|name| name == alias))
                 };
                 let holder_ids = self.list_alias_holders(is_named).map(|index| index.id);
                 let index_ids = names.into_iter().filter_map(find_id).chain(holder_ids);
