@@ -119,6 +119,9 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
 - [During an upgrade, four kinds of scripts still store another value than Painless (open)](0.4.0/upgrade-guard-accepts-differing-scripts.md)
 - [After the upgrade, a search for a year as a number misses the rows that 0.3.0 found (open)](0.4.0/upgrade-hides-year-number-rows.md)
+- [With a standby, an oversized bulk makes the owner change every 3 s, and deletes get 429 (open)](0.4.0/full-caches-swap-owner-and-refuse-deletes.md)
+- [A restore to a time in an outage has later writes if the next coordinator's clock was far behind (open)](0.4.0/restore-to-outage-has-writes-of-slow-clock.md)
+- [A restore to a time in an outage omits writes if a clock that was ahead had shown that time (open)](0.4.0/restore-to-outage-uses-fast-clock.md)
 
 ## Lost or altered data
 

@@ -52,7 +52,10 @@ class ShardedOutputTest(OutputTestCase):
             self.assertEqual(self.require_success("POST", "/shop/_count", body)["count"], 48)
 
 
-class OutputTest(OutputTestCase):
+class DocumentOutputTest(OutputTestCase):
+    # The document takes 450-520 MiB, so its result would vary with 512 MiB.
+    memory_mib = 320
+
     @expect_failure
     def test_ngrams_of_one_document_fit_memory(self) -> None:
         self.create_text_index("grams")
@@ -60,6 +63,8 @@ class OutputTest(OutputTestCase):
             self.send_large_request("POST", "/shop/_bulk", [{"index": {}}, {"body": LONG_TEXT}])
             self.require_success("POST", "/shop/_flush")
 
+
+class OutputTest(OutputTestCase):
     @expect_failure
     def test_scripts_into_ngrams_fit_memory_with_many_shards(self) -> None:
         self.create_text_index("grams")
