@@ -53,7 +53,7 @@ class ShardedOutputTest(OutputTestCase):
 
 
 class DocumentOutputTest(OutputTestCase):
-    # The document takes 450-520 MiB, so its result would vary with 512 MiB.
+    # The document takes 440-730 MiB, so its result would vary with 512 MiB.
     memory_mib = 320
 
     @expect_failure
