@@ -194,7 +194,6 @@ class GlobalStatisticsTest(AnswerTestCase):
 
 
 class ComputedValueTest(AnswerTestCase):
-    @expect_failure
     def test_final_conditional_promotes_its_branches(self) -> None:
         self.create_index("shop", {"price": "integer"}, [{"price": price} for price in range(10)])
         self.check_answer(

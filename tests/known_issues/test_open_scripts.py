@@ -4,8 +4,6 @@ from expected_failure import check_promise, expect_failure
 from node_test_case import NodeTestCase, SharedNodeTestCase, list_ids, run_node
 from servers import Json
 
-HALVES = "def t = '🔥'; def high = t.substring(0, 1); def low = t.substring(1);"
-
 
 class StoredValueTest(SharedNodeTestCase):
     def check_result(self, script: str, expected: Json) -> None:
@@ -21,22 +19,6 @@ class StoredValueTest(SharedNodeTestCase):
     @expect_failure
     def test_created_map_iterates_in_hash_order(self) -> None:
         self.check_result("def m = [:]; m.b = 1; m.a = 2; $.r = new ArrayList(m.keySet())", ["a", "b"])
-
-    @expect_failure
-    def test_surrogate_halves_are_distinct_keys(self) -> None:
-        self.check_result(HALVES + "def m = [:]; m[high] = 1; m[low] = 2; $.r = m.size()", 2)
-
-    @expect_failure
-    def test_empty_pattern_matches_within_a_surrogate_pair(self) -> None:
-        self.check_result("$.r = '🔥'.replace('', '-').length()", 5)
-
-    @expect_failure
-    def test_smallest_double_has_the_text_of_java(self) -> None:
-        self.check_result("$.r = '' + Double.MIN_VALUE", "4.9E-324")
-
-    @expect_failure
-    def test_conditional_promotes_the_result_of_a_typed_stream(self) -> None:
-        self.check_result("List l = $.list; $.r = '' + (l.size() > 0 ? l.stream().count() : 0.5)", "3.0")
 
     @expect_failure
     def test_boxed_double_refuses_an_integer(self) -> None:
@@ -59,14 +41,6 @@ class DeletedRowTest(DeletionTestCase, SharedNodeTestCase):
     @expect_failure
     def test_negative_zero_is_below_zero(self) -> None:
         self.check_row_remains("double", -0.0, {"range": {"value": {"gte": 0.0}}})
-
-    @expect_failure
-    def test_bound_beyond_the_type_is_refused(self) -> None:
-        self.check_row_remains("integer", 1, {"range": {"value": {"lt": 2**40}}})
-
-    @expect_failure
-    def test_negative_number_of_four_digits_is_a_year(self) -> None:
-        self.check_row_remains("date", "1900-01-01", {"range": {"value": {"lt": -2020}}})
 
 
 class EarlierVersionTest(DeletionTestCase):

@@ -16,7 +16,7 @@ use freshdex_core::value::write_source_json;
 use crate::code::Type;
 use crate::library::StreamStep;
 use crate::paths::KeyUses;
-use crate::value::{ScriptResult, Value, create_argument_error};
+use crate::value::{ScriptResult, Value, create_argument_error, format_subnormal};
 use crate::views::{EntryTable, View};
 
 /// The most bytes that one run parses, compares, creates and writes.
@@ -187,6 +187,29 @@ impl<'a> Heap<'a> {
         let text = value.expect_string()?;
         self.count_work(text.len())?;
         Ok(text)
+    }
+
+    /// Like [`Value::format_scalar`], by the rules of the semantics version.
+    pub fn format_scalar(&self, value: Value<'a>) -> ScriptResult<Cow<'a, str>> {
+        match format_subnormal(value).filter(|_| self.has_version_5()) {
+            Some(text) => Ok(text.into()),
+            None => value.format_scalar(),
+        }
+    }
+
+    /// Fails if `entries` has another key than `key` with the same text, which takes halves of surrogate pairs.
+    #[inline]
+    pub fn check_key(&self, entries: &Entries<'a>, key: &'a str) -> ScriptResult<()> {
+        if self.has_version_5()
+            && !self.original_texts.borrow().is_empty()
+            && let Some((&other_key, _)) = entries.get_key_value(key)
+            && !self.are_equal(Value::String(other_key), Value::String(key), 0)?
+        {
+            return Err(create_argument_error(
+                "the keys of a map cannot differ only in halves of surrogate pairs",
+            ));
+        }
+        Ok(())
     }
 
     pub fn create_string(&self, parts: &[&str]) -> ScriptResult<Value<'a>> {
@@ -507,7 +530,7 @@ impl<'a> Heap<'a> {
     }
 
     fn write_scalar(&self, output: &mut Vec<u8>, value: Value<'a>) -> ScriptResult<()> {
-        let text = value.format_scalar()?;
+        let text = self.format_scalar(value)?;
         self.count_work(text.len())?;
         if matches!(value, Value::String(_) | Value::Date(_))
             || matches!(&*text, "NaN" | "Infinity" | "-Infinity")

@@ -330,7 +330,9 @@ impl<'a> Run<'_, 'a> {
                 self.heap.count_collection(2 * count as usize)?;
                 let mut entries = Entries::default();
                 for &[key, value] in self.pop_elements(2 * count as usize)?.as_chunks().0 {
-                    entries.insert(self.heap.read_string(key)?, value);
+                    let key = self.heap.read_string(key)?;
+                    self.heap.check_key(&entries, key)?;
+                    entries.insert(key, value);
                 }
                 self.heap.create_map(entries, Origin::Script)
             }

@@ -190,7 +190,11 @@ impl<'a> Run<'_, 'a> {
         key: &'a str,
     ) -> ScriptResult<Option<Value<'a>>> {
         match map {
-            Value::Map(index) => Ok(self.heap.maps[index].content.get(key).copied()),
+            Value::Map(index) => {
+                let entries = &self.heap.maps[index].content;
+                self.heap.check_key(entries, key)?;
+                Ok(entries.get(key).copied())
+            }
             _ => self.load_member(key),
         }
     }
@@ -204,6 +208,7 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<()> {
         match (map, value) {
             (Value::Map(index), Some(value)) => {
+                self.heap.check_key(&self.heap.maps[index].content, key)?;
                 let replaces_map =
                     matches!(self.heap.maps[index].content.get(key), Some(Value::Map(_)));
                 self.modify_map(index, replaces_map)?.insert(key, value);

@@ -1,6 +1,7 @@
 //! The types that Painless gives expressions at compile time. [`Type::Def`] stands for any type that has no effect on
 //! the code.
 
+use crate::builtin::Builtin;
 use crate::code::{BinaryOperator, Instruction, Method, Type};
 use crate::syntax::{Operator, Selector, Suffix};
 
@@ -57,7 +58,33 @@ pub fn get_operator_type(operator: Operator, left: Type, right: Type) -> Type {
     }
 }
 
-pub fn get_suffix_type(receiver_type: Type, suffix: &Suffix<'_>) -> Type {
+/// Returns the type after `suffix`, and that of its elements if it is a stream of a declared collection. `stream_type`
+/// is the latter for the receiver.
+pub fn get_suffix_type(
+    receiver_type: Type,
+    stream_type: Option<Type>,
+    suffix: &Suffix<'_>,
+) -> (Type, Option<Type>) {
+    let builtin = match &suffix.selector {
+        Selector::Invoke(name, _) => Builtin::find_by_name(name, true),
+        _ => None,
+    };
+    let element_type = match (builtin, stream_type) {
+        (Some(Builtin::HashCode), None) if receiver_type != Type::Def => return (Type::Int, None),
+        (Some(Builtin::Stream), None) if receiver_type == Type::List => Type::Def,
+        (Some(Builtin::Count), Some(_)) => return (Type::Long, None),
+        (Some(Builtin::Sum), Some(element_type)) => return (element_type, None),
+        (Some(Builtin::Stream), Some(_)) => Type::Def,
+        (Some(Builtin::MapToInt), Some(_)) => Type::Int,
+        (Some(Builtin::MapToLong), Some(_)) => Type::Long,
+        (Some(Builtin::MapToDouble), Some(_)) => Type::Double,
+        (Some(builtin), Some(element_type)) if builtin.is_stream_step() => element_type,
+        _ => return (get_member_type(receiver_type, suffix), None),
+    };
+    (Type::Def, Some(element_type))
+}
+
+fn get_member_type(receiver_type: Type, suffix: &Suffix<'_>) -> Type {
     use Method::{CompareTo, IndexOf, Length, Round, Size, ToString};
     match (receiver_type, &suffix.selector) {
         (_, Selector::Call(Round, _)) => Type::Long,

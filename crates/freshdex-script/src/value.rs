@@ -229,6 +229,20 @@ impl<'a> Value<'a> {
     }
 }
 
+/// Returns the text of a subnormal number whose shortest one has a single digit. Java then prints the nearest two.
+pub fn format_subnormal(value: Value<'_>) -> Option<String> {
+    let [shortest_text, text] = match value {
+        Value::Float(float) if float.is_subnormal() => {
+            [format!("{float:E}"), format!("{float:.1E}")]
+        }
+        Value::Double(double) if double.is_subnormal() => {
+            [format!("{double:E}"), format!("{double:.1E}")]
+        }
+        _ => return None,
+    };
+    (!shortest_text.contains('.')).then_some(text)
+}
+
 /// Returns Java's `Double.toString` or `Float.toString`.
 fn format_float(float: impl Into<f64> + Copy + Debug + LowerExp) -> String {
     let magnitude = float.into().abs();

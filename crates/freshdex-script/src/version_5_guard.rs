@@ -17,6 +17,7 @@ type GuardResult<T> = Result<T, &'static str>;
 enum Root {
     Unknown,
     Literal(Type),
+    EmptyString,
     /// `params`, or a value within it.
     Params,
     /// `ctx._source` itself.
@@ -94,6 +95,8 @@ struct Guard<'a> {
     /// Whether a jump leads to each offset of the code.
     is_jump_target: Vec<bool>,
     locals: [Operand; 256],
+    /// By slot, the offset of the end of the last load of a plain value.
+    plain_load_offsets: [usize; 256],
     iterations: Vec<Iteration>,
     /// Counts the instructions so far that can change a collection.
     mutation_count: usize,
@@ -102,7 +105,10 @@ struct Guard<'a> {
 
 pub(crate) fn check_code(code: &[u8]) -> GuardResult<()> {
     let instructions = Vec::from_iter(list_instructions(code));
-    // Only a `Builtin` creates a value that depends on the version.
+    if (instructions.iter()).any(|&(instruction, _)| is_subnormal(instruction)) {
+        return Err("a script with a subnormal number");
+    }
+    // Only a `Builtin` creates another value that depends on the version.
     if !(instructions.iter()).any(|(instruction, _)| matches!(instruction, Instruction::Invoke(..)))
     {
         return Ok(());
@@ -124,10 +130,19 @@ pub(crate) fn check_code(code: &[u8]) -> GuardResult<()> {
         instructions,
         is_jump_target,
         locals: [UNKNOWN; 256],
+        plain_load_offsets: [0; 256],
         iterations: Vec::new(),
         mutation_count: 0,
     };
     guard.check_body(0..instruction_count, Vec::new())
+}
+
+fn is_subnormal(instruction: Instruction<'_>) -> bool {
+    match instruction {
+        Instruction::Float(float) => float.is_subnormal(),
+        Instruction::Double(double) => double.is_subnormal(),
+        _ => false,
+    }
 }
 
 /// JSON has no NaN. This ignores one that follows from an overflow to infinity.
@@ -148,6 +163,17 @@ fn may_create_nan(instruction: Instruction<'_>) -> bool {
 /// Forgets the stack where paths of control part or join.
 fn clear_stack(stack: &mut Vec<Operand>) -> GuardResult<()> {
     stack.drain(..).try_for_each(Operand::check_plain)
+}
+
+/// Fails if the `stack` has a value that can show a change of its collection before it is consumed.
+fn check_pending_operands(stack: &[Operand]) -> GuardResult<()> {
+    let follows_collection = |operand: &&Operand| {
+        matches!(
+            operand,
+            Operand::View(..) | Operand::SubList | Operand::Stream(_)
+        )
+    };
+    (stack.iter().filter(follows_collection)).try_for_each(|operand| operand.check_plain())
 }
 
 fn pop_operands(stack: &mut Vec<Operand>, count: usize) -> Vec<Operand> {
@@ -182,7 +208,12 @@ impl Guard<'_> {
                     let lambda = self.check_nested_body(index, next_index, receiver)?;
                     stack.extend(matches!(instruction, Lambda(..)).then_some(lambda));
                 }
-                Jump(_) | JumpIfFalse(_) | JumpIfNull(_) | Branch(_) | Return | ReturnValue => {
+                Branch(distance) => {
+                    clear_stack(&mut stack)?;
+                    let distance = i32::from_le_bytes(distance) as isize;
+                    self.check_repeated_loads(end_offset.saturating_add_signed(distance))?;
+                }
+                Jump(_) | JumpIfFalse(_) | JumpIfNull(_) | Return | ReturnValue => {
                     clear_stack(&mut stack)?
                 }
                 CallFunction(_) => {
@@ -197,7 +228,13 @@ impl Guard<'_> {
                     let pair = pop_operands(&mut stack, 2);
                     stack.extend(pair.repeat(2));
                 }
-                LoadLocal(slot) => stack.push(self.locals[usize::from(slot)]),
+                LoadLocal(slot) => {
+                    let value = self.locals[usize::from(slot)];
+                    if value.check_plain().is_ok() {
+                        self.plain_load_offsets[usize::from(slot)] = end_offset;
+                    }
+                    stack.push(value);
+                }
                 StoreLocal(slot) => {
                     let value = stack.pop().unwrap_or(UNKNOWN);
                     self.store_local(slot.into(), value)?;
@@ -214,7 +251,12 @@ impl Guard<'_> {
                 _ => {
                     let operands =
                         pop_operands(&mut stack, instruction.count_operands().unwrap_or(0));
-                    stack.push(self.evaluate_instruction(index, &operands)?);
+                    let old_mutation_count = self.mutation_count;
+                    let result = self.evaluate_instruction(index, &operands)?;
+                    if self.mutation_count > old_mutation_count {
+                        check_pending_operands(&stack)?;
+                    }
+                    stack.push(result);
                 }
             }
             let offset = self.instructions[next_index - 1].1;
@@ -230,6 +272,15 @@ impl Guard<'_> {
             index = next_index;
         }
         Ok(())
+    }
+
+    /// Fails if a jump to `target_offset` repeats a load that took its variable for a plain value, which it is no longer.
+    fn check_repeated_loads(&self, target_offset: usize) -> GuardResult<()> {
+        (self.locals.iter().zip(self.plain_load_offsets))
+            .filter(|&(local, offset)| {
+                offset > target_offset && matches!(local, Operand::Array | Operand::Optional(_))
+            })
+            .try_for_each(|(local, _)| local.check_plain())
     }
 
     /// Returns the iteration of the for-each loop that converts its list at `index`, if that is one.
@@ -341,7 +392,8 @@ impl Guard<'_> {
         self.mutation_count += 1;
         for (index, iteration) in self.iterations.iter().enumerate() {
             let is_other_collection = match (iteration.root, root) {
-                (Root::Params, Root::Source | Root::Member) | (Root::Member, Root::Source) => true,
+                // A member can be a value of `params` that the script has stored.
+                (Root::Params | Root::Member, Root::Source) => true,
                 (_, Root::Element(element_index)) => element_index == index,
                 _ => false,
             };
@@ -398,6 +450,7 @@ impl Guard<'_> {
             (Int(_), _) => Plain(Root::Literal(Type::Int)),
             (Long(_), _) => Plain(Root::Literal(Type::Long)),
             (Double(_), _) => Plain(Root::Literal(Type::Double)),
+            (String(""), _) => Plain(Root::EmptyString),
             (Params, _) | (Get | Call(Method::Get), Plain(Root::Params)) => Plain(Root::Params),
             (Source, _) => Plain(Root::Source),
             (Get | Call(Method::Get), Plain(Root::Source | Root::Member)) => Plain(Root::Member),
@@ -449,6 +502,9 @@ fn evaluate_builtin(
     Ok(match (builtin, receiver) {
         (Substring, _) => return Err("a script that calls [substring]"),
         (EqualsIgnoreCase, _) => return Err("a script that calls [equalsIgnoreCase]"),
+        (Replace, _) if argument == Plain(Root::EmptyString) => {
+            return Err("a script that replaces the empty string");
+        }
         (Pow, _) if argument == UNKNOWN => {
             return Err("a script that calls [Math.pow] with a computed exponent");
         }

@@ -429,3 +429,82 @@ fn upgrade_accepts_ordinary_scripts() {
         );
     }
 }
+
+#[test]
+fn extreme_values_have_the_text_of_java() {
+    check_cases(&[
+        (
+            "$.r = '' + Double.MIN_VALUE",
+            json!("4.9E-324"),
+            json!("5.0E-324"),
+        ),
+        (
+            "$.r = [Float.MIN_VALUE, 2.5E-320].join(' ')",
+            json!("1.4E-45 2.5E-320"),
+            json!("1.0E-45 2.5E-320"),
+        ),
+        ("$.r = 'a🔥'.replace('', '-').length()", json!(7), json!(6)),
+        ("$.r = 'a🔥'.replace('', '')", json!("a🔥"), json!("a🔥")),
+    ]);
+}
+
+#[test]
+fn halves_of_surrogate_pairs_are_not_one_key() {
+    let halves = "def t = '🔥'; def high = t.substring(0, 1); def low = t.substring(1);";
+    for text in [
+        "def m = [:]; m[high] = 1; m[low] = 2",
+        "def m = [high: 1, low: 2]",
+        "$.r = [high: 1].containsKey(low)",
+    ] {
+        let error = compute_members(&format!("{halves} {text}"), V5).unwrap_err();
+        assert!(error.contains("halves of surrogate pairs"), "{error}");
+    }
+    let text = format!("{halves} $.r = [high: 1][t.substring(0, 1)]");
+    assert_eq!(compute_result(&text, V5), 1);
+}
+
+#[test]
+fn conditional_promotes_the_typed_result_of_a_method() {
+    for (text, expected) in [
+        (
+            "List l = $.l; $.r = '' + (l.size() > 0 ? l.stream().count() : 0.5)",
+            "3.0",
+        ),
+        (
+            "List l = $.l; $.r = '' + (l.size() > 0 ? l.stream().mapToInt(x -> x).sum() : 0.5)",
+            "6.0",
+        ),
+        (
+            "String s = 'a'; $.r = '' + (s.length() > 0 ? s.hashCode() : 0.5)",
+            "97.0",
+        ),
+        (
+            "def l = $.l; $.r = '' + (l.size() > 0 ? l.stream().count() : 0.5)",
+            "3",
+        ),
+        (
+            "def choose(boolean b) { b ? 1 : 0.5 } $.r = '' + choose(true)",
+            "1.0",
+        ),
+        (
+            "def choose(boolean b) { return b ? 1 : 0.5 } $.r = '' + choose(true)",
+            "1",
+        ),
+    ] {
+        assert_eq!(compute_result(text, V5), expected, "{text}");
+    }
+}
+
+#[test]
+fn upgrade_refuses_changes_that_a_pending_value_or_a_later_iteration_observes() {
+    for text in [
+        "$.r = $.l.stream().skip($.l.remove(1)).collect(Collectors.toList())",
+        "$.r = $.m.values().contains($.m.remove('A'))",
+        "$.m = params.sizes; for (v in params.sizes.values()) { $.m.b = 5; $.r = v }",
+        "def x = null; for (int i = 0; i < 2; i++) { $.r = x instanceof List; x = 'a,b'.splitOnToken(',') }",
+    ] {
+        assert!(needs_version_5(text), "{text}");
+    }
+    let text = "for (v in $.l) { def parts = v.splitOnToken(','); $.r = parts[0] }";
+    assert!(!needs_version_5(text));
+}

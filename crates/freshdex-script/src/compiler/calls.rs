@@ -3,7 +3,7 @@
 use super::{Compiler, ScriptKind};
 use crate::builtin::{Builtin, find_constant, find_parameter_type};
 use crate::code::{Instruction, Type};
-use crate::static_types::TargetType::Declared;
+use crate::static_types::TargetType::{self, Declared};
 use crate::static_types::get_instruction_type;
 use crate::syntax::{Expression, Selector, Statement, Variable};
 use crate::value::{ScriptResult, create_argument_error};
@@ -57,16 +57,20 @@ impl<'a> Compiler<'a> {
                 ]);
             }
             compiler.compile_block(body, return_type.is_some())?;
-            compiler.compile_return(None)
+            compiler.compile_return(None, Declared)
         })?;
         self.locals.truncate(outer_state.0);
         (_, self.return_type, self.is_in_loop) = outer_state;
         Ok(code)
     }
 
-    pub(super) fn compile_return(&mut self, value: Option<&Expression<'a>>) -> ScriptResult<()> {
+    pub(super) fn compile_return(
+        &mut self,
+        value: Option<&Expression<'a>>,
+        target: TargetType,
+    ) -> ScriptResult<()> {
         if let Some(value) = value {
-            self.compile_expression(value, Declared)?;
+            self.compile_expression(value, target)?;
         }
         match self.return_type {
             Some(return_type) => {

@@ -231,8 +231,9 @@ impl<'a> Compiler<'a> {
     ) -> ScriptResult<()> {
         let start = self.script.code.len();
         match statement {
+            // Painless converts such a result only after it has inferred its type.
             Statement::Expression(expression) if has_result => {
-                self.compile_return(Some(expression))?
+                self.compile_return(Some(expression), Inferred)?
             }
             Statement::Expression(expression) if !has_side_effect(expression) => {
                 return Err(create_argument_error(
@@ -256,7 +257,7 @@ impl<'a> Compiler<'a> {
                 self.script.has_unpredictable_keys = true;
                 self.compile_if(branches, otherwise, has_result)?;
             }
-            Statement::Return(value) => self.compile_return(value.as_ref())?,
+            Statement::Return(value) => self.compile_return(value.as_ref(), Declared)?,
             Statement::Loop(statement) => self.compile_loop(statement)?,
             Statement::ForEach(variable, list, body) => {
                 self.compile_for_each(*variable, list, body)?
@@ -540,6 +541,7 @@ impl<'a> Compiler<'a> {
             _ => receiver_type = self.compile_expression(base, Inferred)?,
         }
         let is_empty_call = Selector::Call(Method::IsEmpty, Vec::new());
+        let mut stream_type = None;
         for suffix in remaining_suffixes {
             let selector = match suffix.is_field("empty") {
                 true => &is_empty_call,
@@ -552,7 +554,7 @@ impl<'a> Compiler<'a> {
             };
             let code = self
                 .capture_code(|compiler| compiler.compile_selector(selector, is_static, target))?;
-            receiver_type = get_suffix_type(receiver_type, suffix);
+            (receiver_type, stream_type) = get_suffix_type(receiver_type, stream_type, suffix);
             if suffix.is_null_safe && !is_static {
                 self.script
                     .code

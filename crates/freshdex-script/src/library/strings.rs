@@ -33,7 +33,7 @@ impl<'a> Run<'_, 'a> {
             PendingValues::from_iter(values.iter().rev().map(|&value| (value, 0)));
         while let Some((value, depth)) = pending_values.pop() {
             if !self.expand_collection(&mut pending_values, value, depth)? {
-                parts.push(value.format_scalar()?);
+                parts.push(self.heap.format_scalar(value)?);
             }
         }
         (self.heap).create_string(&SmallVec::<[&str; 2]>::from_iter(
@@ -119,6 +119,16 @@ impl<'a> Run<'_, 'a> {
                 let (pattern, replacement) = (read_argument(1)?, read_argument(2)?);
                 self.heap
                     .count_work(text.matches(pattern).count() * replacement.len())?;
+                // It also matches between the halves of a surrogate pair.
+                if pattern.is_empty() && self.heap.has_version_5() {
+                    let separator = self.heap.get_utf16_units(replacement);
+                    let mut units = separator.clone();
+                    for unit in self.heap.get_utf16_units(text) {
+                        units.push(unit);
+                        units.extend(&separator);
+                    }
+                    return self.heap.create_utf16_string(&units);
+                }
                 text.replace(pattern, replacement)
             }
             EqualsIgnoreCase if self.heap.has_version_5() && operands[1] != Value::Null => {
@@ -188,7 +198,7 @@ impl<'a> Run<'_, 'a> {
         let texts = (self
             .read_elements(list)?
             .into_iter()
-            .map(Value::format_scalar))
+            .map(|value| self.heap.format_scalar(value)))
         .collect::<ScriptResult<Vec<_>>>()?;
         let parts = texts.iter().flat_map(|text| [separator, text]).skip(1);
         self.heap.create_string(&Vec::from_iter(parts))
