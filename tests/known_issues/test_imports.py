@@ -1,4 +1,4 @@
-"""Imports that alter or omit rows, and exit with 0."""
+"""An import that exits with 0 has altered and omitted no row."""
 
 import json
 import os
@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 import pyarrow
 import pyarrow.parquet
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_test_case import SharedNodeTestCase, list_ids
 from servers import REQUEST_TIMEOUT_SECONDS, Connection, Json
 
@@ -103,7 +103,6 @@ class ImportTest(SharedNodeTestCase):
             with suppress(ConnectionResetError):
                 connection.makefile("rb").read()
 
-    @expect_failure
     def test_interrupted_import_does_not_revert_its_rerun(self) -> None:
         self.require_success("PUT", "/shop", {"mappings": {"dynamic": False}})
         # The catalog exceeds one bulk of 4 MiB, so the first bulk has no change.
@@ -119,7 +118,6 @@ class ImportTest(SharedNodeTestCase):
             self.require_success("POST", "/shop/_doc", {})
             check_promise(self.require_success("GET", "/shop/_source/0")["price"], 80)
 
-    @expect_failure
     def test_import_keeps_digits_of_decimal_list(self) -> None:
         amounts = [Decimal("1234567.89") + 10_000_000 * month for month in range(12)]
         column = pyarrow.array([amounts], pyarrow.list_(pyarrow.decimal128(12, 2)))
@@ -128,15 +126,29 @@ class ImportTest(SharedNodeTestCase):
         if self.import_unless_ambiguous(path, "revenues"):
             check_promise(self.require_success("GET", "/shop/_source/1")["revenues"], list(map(float, amounts)))
 
-    @expect_failure
     def test_import_does_not_index_blank_as_false(self) -> None:
         rows = [{"id": key, "in_stock": value} for key, value in enumerate(["true", "false", ""])]
         if self.import_unless_ambiguous(self.write_file("catalog.jsonl", rows), "in_stock"):
             response = self.require_success("POST", "/shop/_search", {"query": {"term": {"in_stock": "false"}}})
             check_promise(list_ids(response), ["1"])
 
-    @expect_failure
     def test_max_errors_does_not_skip_blocked_rows(self) -> None:
         self.require_success("PUT", "/shop", {"settings": {"blocks.write": True}})
         result = self.run_import("--max-errors=10", self.write_file("changes.jsonl", [{"id": 1, "price": 80}]))
         check_promise(result.returncode == 0, self.require_success("GET", "/shop/_count")["count"] == 1)
+
+    def test_only_lists_without_amounts_are_vectors(self) -> None:
+        row = {
+            "amounts": [1234567.89 + number for number in range(8)],
+            "coordinates": [52.5200081] * 8,
+            "rounded": [0.123456789, 20.5] * 4,
+            "computed": [100 / 3] * 8,
+        }
+        parquet_path = self.directory / "rows.parquet"
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist([row]), parquet_path)
+        for path in self.write_file("rows.jsonl", [row]), parquet_path:
+            result = self.run_import("--print-mapping", path)
+            properties = json.loads(result.stdout)["mappings"]["properties"]
+            types = [properties[name]["type"] for name in row]
+            self.assertEqual(types, ["double", "double", "knn_vector", "knn_vector"])
+            self.assertIn("[amounts] has numbers that would lose digits", result.stderr)

@@ -4,15 +4,17 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use freshdex_core::mapping::validate_index_name;
-use reqwest::header::{CONTENT_TYPE, HeaderMap};
+use percent_encoding::percent_decode_str;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
 use reqwest::redirect::Policy;
-use reqwest::{Certificate, Method, StatusCode};
+use reqwest::{Method, StatusCode, Url};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(300);
+use crate::transport::{Transport, create_tls_config, is_connect_error, keeps_request};
+
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -53,7 +55,7 @@ pub struct ConnectionArgs {
 }
 
 pub struct Client {
-    http_client: reqwest::Client,
+    transport: Transport,
     base_urls: Vec<String>,
     api_key: Option<String>,
     retry_timeout: Duration,
@@ -112,35 +114,19 @@ impl Backoff {
 
 /// Returns a builder for a client of nodes. With `ca_cert`, it trusts only the certificates in that PEM file.
 pub fn create_client_builder(ca_cert: Option<&Path>) -> Result<reqwest::ClientBuilder> {
-    // Any other redirect turns a write into a GET, whose success says nothing about the write.
-    let redirect_policy = Policy::custom(|attempt| match attempt.status() {
-        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
-            Policy::default().redirect(attempt)
-        }
-        _ => attempt.stop(),
+    let redirect_policy = Policy::custom(|attempt| match keeps_request(attempt.status()) {
+        true => Policy::default().redirect(attempt),
+        false => attempt.stop(),
     });
-    let builder = reqwest::Client::builder()
+    Ok(reqwest::Client::builder()
         .no_proxy()
-        .redirect(redirect_policy);
-    let Some(path) = ca_cert else {
-        return Ok(builder);
-    };
-    let pem =
-        std::fs::read(path).with_context(|| format!("cannot read --ca-cert {}", path.display()))?;
-    let certificates = Certificate::from_pem_bundle(&pem)?;
-    ensure!(
-        !certificates.is_empty(),
-        "--ca-cert {} has no PEM certificate",
-        path.display()
-    );
-    Ok(builder.tls_certs_only(certificates))
+        .redirect(redirect_policy)
+        .tls_backend_preconfigured(create_tls_config(ca_cert)?))
 }
 
 impl Client {
     /// A URL without a scheme means `http://`.
     pub fn new(args: &ConnectionArgs) -> Result<Self> {
-        let builder =
-            create_client_builder(args.ca_cert.as_deref())?.connect_timeout(CONNECT_TIMEOUT);
         let complete_url = |url: &String| {
             format!(
                 "{}{}",
@@ -149,7 +135,7 @@ impl Client {
             )
         };
         Ok(Self {
-            http_client: builder.timeout(RESPONSE_TIMEOUT).build()?,
+            transport: Transport::new(args.ca_cert.as_deref())?,
             base_urls: args.urls.iter().map(complete_url).collect(),
             api_key: args.api_key.clone(),
             retry_timeout: Duration::from_secs(args.retry_timeout),
@@ -182,43 +168,42 @@ impl Client {
                     ) && !response.has_lost_table()
                 }
                 Err(error) => {
-                    (error.is_connect() || method == Method::GET)
+                    (is_connect_error(error) || method == Method::GET)
                         && (self.has_connected.load(Relaxed)
                             || attempt_count < self.base_urls.len())
                 }
             };
             if !is_repeatable || !backoff.wait_for_retry().await {
-                return Ok(result?);
+                return result;
             }
         }
     }
 
     /// Sends one request to the next node.
-    async fn send_once(
-        &self,
-        method: Method,
-        path: &str,
-        body: Bytes,
-    ) -> reqwest::Result<Response> {
+    async fn send_once(&self, method: Method, path: &str, body: Bytes) -> Result<Response> {
         let base_url =
             &self.base_urls[self.request_count.fetch_add(1, Relaxed) % self.base_urls.len()];
-        let mut request = self
-            .http_client
-            .request(method, format!("{base_url}{path}"));
+        let mut url = Url::parse(&format!("{base_url}{path}")).context("--url is invalid")?;
+        let mut request = hyper::Request::builder()
+            .method(method)
+            .header(CONTENT_TYPE, "application/json");
         if let Some(api_key) = &self.api_key {
-            request = request.bearer_auth(api_key);
+            request = request.header(AUTHORIZATION, format!("Bearer {api_key}"));
+        } else if !url.username().is_empty() || url.password().is_some() {
+            let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+            let encoded = BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials)));
+            request = request.header(AUTHORIZATION, format!("Basic {encoded}"));
         }
-        let mut response = request
-            .header(CONTENT_TYPE, "application/json")
-            .body(body)
-            .send()
-            .await?;
-        let status = response.status();
-        let headers = std::mem::take(response.headers_mut());
+        // Both fail only for a URL without a host, which has no credentials.
+        _ = (url.set_username(""), url.set_password(None));
+        let request = request.uri(url.as_str()).body(body)?;
+        let (head, body) = (self.transport.send_request(request).await)
+            .with_context(|| format!("error sending request for url ({url})"))?
+            .into_parts();
         Ok(Response {
-            status,
-            headers,
-            body: response.bytes().await?,
+            status: head.status,
+            headers: head.headers,
+            body,
         })
     }
 }

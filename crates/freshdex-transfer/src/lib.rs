@@ -10,6 +10,7 @@ mod export_checksum;
 mod export_format;
 mod import;
 mod progress;
+mod transport;
 
 pub use client::create_client_builder;
 pub use export::{ExportArgs, run_export};

@@ -1,7 +1,7 @@
-# An import makes an empty cell match `false`
+# An import made a blank cell match `false`
 
 - **Found by:** the clients tester.
-- **Symptom:** a column with `"true"`, `"false"` and `""` became a `boolean` without a warning, and the blank row matched `false`.
-- **Cause (read from the code):** a blank counts as mere notation, because a numeric field reads it as missing. A `boolean` reads it as `false`, and `propose_field` does not check for it.
-- **Open.**
-- **Test:** `test_import_does_not_index_blank_as_false` in `tests/known_issues/test_open_clients_import.py`.
+- **Symptom:** a column of `"true"`, `"false"` and `""` became a `boolean`, and `term: false` returned the blank row.
+- **Cause:** the proposal ignored blanks, which only a numeric field reads as missing.
+- **Fix:** such a column is a `keyword` with a warning, like dates with a blank.
+- **Test:** `test_import_does_not_index_blank_as_false` in `tests/known_issues/test_imports.py`.

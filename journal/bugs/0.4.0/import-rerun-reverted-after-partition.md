@@ -1,7 +1,8 @@
-# An interrupted import reverts the rows of its rerun
+# An interrupted import reverted the rows of its rerun
 
 - **Found by:** the clients tester.
-- **Symptom:** the network dropped the packets to an import's node. The import was interrupted, and succeeded through another node. When the network healed, about half of 100,000 rows returned to the price of the import's first file.
-- **Cause (read from the code):** the import closes its sockets gracefully, so the kernel retransmits whole bulks after the process has exited. `WriteRequest::is_abandoned` ignores a disconnection for 250 ms, which is enough to commit them. `SO_LINGER` 0 would stop the retransmissions, but only a deadline in the request would also stop a proxy that holds it.
-- **Open.**
-- **Test:** `test_interrupted_import_does_not_revert_its_rerun` in `tests/known_issues/test_open_clients_import.py`. A proxy holds the bulk in place of the kernel, and discards it after a reset.
+- **Symptom:** an import was interrupted while the network dropped its packets, and was run again through another node. When the network healed, half of 100,000 rows returned to their older price.
+- **Cause:** the kernel retransmits the data of a socket that was closed normally, and a node applies a request whose client has only closed its sending side.
+- **Fix:** the connections have `SO_LINGER` 0, so their end discards undelivered data. `reqwest` cannot set that, so both commands use the client of `hyper-util`.
+- **Rejected:** dropping such requests in the node, which breaks clients that close their sending side; a deadline in the request, which depends on clocks. A proxy that holds a request can still deliver it late.
+- **Test:** `test_interrupted_import_does_not_revert_its_rerun` in `tests/known_issues/test_imports.py`.

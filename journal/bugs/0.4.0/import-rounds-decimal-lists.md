@@ -1,7 +1,8 @@
-# An import rounds lists of amounts to 7 digits
+# An import rounded lists of amounts to 7 digits
 
 - **Found by:** the clients tester.
-- **Symptom:** twelve monthly amounts per row, such as 111234567.89, were stored as 111234570.0, with exit code 0 and no warning.
-- **Cause (read from the code):** `propose_field` proposes `knn_vector` for any lists of equal length with 8 or more numbers, and a vector's `_source` has 32-bit floats. `observe_leaf` treats a Parquet `DECIMAL` like a float.
-- **Open.**
-- **Test:** `test_import_keeps_digits_of_decimal_list` in `tests/known_issues/test_open_clients_import.py`. It covers Parquet; in JSON Lines, amounts look like an embedding.
+- **Symptom:** 12 monthly revenues per row became a `knn_vector`, and `_source` had 1234567.9 for 1234567.89.
+- **Cause:** the proposal chose a vector by the length alone.
+- **Fix:** a list of Parquet decimals, or with a number of at least 16 and up to 7 decimals that 32 bits would change, is a `double` field, with a warning.
+- **Rejected:** refusing every list that 32 bits change, because embeddings are often saved as doubles.
+- **Test:** `test_import_keeps_digits_of_decimal_list` and `test_only_lists_without_amounts_are_vectors` in `tests/known_issues/test_imports.py`.

@@ -1,7 +1,7 @@
-# `--max-errors` skips valid rows that the cluster refuses
+# `--max-errors` skipped valid rows that the cluster refused
 
 - **Found by:** the clients tester.
-- **Symptom:** an import with `--max-errors 1000` into an index with `blocks.write` wrote none of 500 valid rows, and exited with 0.
-- **Cause (read from the code):** `count_outcomes` treats every item error other than a 409 as an invalid row.
-- **Open.**
-- **Test:** `test_max_errors_does_not_skip_blocked_rows` in `tests/known_issues/test_open_clients_import.py`.
+- **Symptom:** with a write block, an import skipped all 500 rows and exited with 0.
+- **Cause:** every item error except 409 counted as an invalid row.
+- **Fix:** only 400 does. Any other status stops the import.
+- **Test:** `test_max_errors_does_not_skip_blocked_rows` in `tests/known_issues/test_imports.py`.

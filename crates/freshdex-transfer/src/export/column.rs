@@ -34,7 +34,8 @@ pub enum ColumnBuilder {
 }
 
 impl ColumnBuilder {
-    /// Returns a builder for each mapped member that has a field. The fields of `list_fields` get list columns.
+    /// Returns a builder for each mapped member that has a field. The fields of `list_fields` get list columns, and so
+    /// do those of nested children.
     pub fn list_members(schema: &Schema, list_fields: &[String]) -> Vec<(String, Self)> {
         let mut members = Vec::new();
         for member in &schema.members {
@@ -47,11 +48,9 @@ impl ColumnBuilder {
                 let field = schema.get_field(input.field_id);
                 // The other inputs are multi-fields and `copy_to` targets.
                 if field.name == path.join(".") {
-                    insert_leaf(
-                        &mut members,
-                        &path,
-                        Self::new_leaf(field, list_fields.contains(&field.name)),
-                    );
+                    let is_list = list_fields.contains(&field.name)
+                        || schema.find_nested_parent(&field.name).is_some();
+                    insert_leaf(&mut members, &path, Self::new_leaf(field, is_list));
                 }
             }
         }
@@ -110,10 +109,16 @@ impl ColumnBuilder {
     /// Appends a row with all of `values`, which may be arrays or none.
     pub fn append_row(&mut self, values: &[&JsonValue<'_>]) {
         let mut elements = Vec::new();
-        let is_point = matches!(self, Self::Scalar(scalars) | Self::List { elements: scalars, .. } if scalars.field.kind == FieldKind::GeoPoint);
+        let field = match self {
+            Self::Scalar(scalars)
+            | Self::List {
+                elements: scalars, ..
+            } => Some(&scalars.field),
+            Self::Struct { .. } => None,
+        };
         values
             .iter()
-            .for_each(|value| flatten_value(value, is_point, &mut elements));
+            .for_each(|value| flatten_value(value, field, &mut elements));
         let is_present = values.iter().any(|value| **value != JsonValue::Null);
         match self {
             Self::Scalar(scalars) => {
@@ -202,9 +207,11 @@ fn insert_leaf(members: &mut Vec<(String, ColumnBuilder)>, path: &[&str], leaf: 
 
 fn flatten_value<'v, 'a>(
     value: &'v JsonValue<'a>,
-    is_point: bool,
+    field: Option<&Field>,
     elements: &mut Vec<&'v JsonValue<'a>>,
 ) {
+    let is_point = field.is_some_and(|field| field.kind == FieldKind::GeoPoint);
+    let is_completion = field.is_some_and(|field| field.get_options().completion.is_some());
     match value {
         JsonValue::Null => {}
         JsonValue::Array(_) if is_point && GeoPoint::is_coordinate_array(value) => {
@@ -212,7 +219,10 @@ fn flatten_value<'v, 'a>(
         }
         JsonValue::Array(values) => values
             .iter()
-            .for_each(|value| flatten_value(value, is_point, elements)),
+            .for_each(|value| flatten_value(value, field, elements)),
+        JsonValue::Object(_) if is_completion && let Some(input) = value.find_member("input") => {
+            flatten_value(input, field, elements)
+        }
         _ => elements.push(value),
     }
 }

@@ -350,12 +350,12 @@ impl BulkSender {
             match outcome {
                 Some(outcome) if outcome.status == StatusCode::CONFLICT => superseded_count += 1,
                 Some(ItemOutcome {
-                    error: Some(error), ..
-                }) => errors.push(anyhow!(
-                    "{}: {}",
-                    part.file.describe_row(row_number),
-                    error.reason
-                )),
+                    error: Some(error),
+                    status,
+                }) => {
+                    let row = part.file.describe_row(row_number);
+                    errors.push((*status, anyhow!("{row}: {}", error.reason)));
+                }
                 _ if part.is_delete => delete_count += 1,
                 _ => row_count += 1,
             }
@@ -365,8 +365,12 @@ impl BulkSender {
         let total_count = self.imported_row_count.fetch_add(row_count, Relaxed) + row_count;
         self.progress_bar
             .set_message(format_row_rate(&self.progress_bar, total_count));
-        errors
-            .into_iter()
-            .try_for_each(|error| self.skip_row(error))
+        // Any other status refuses a valid row, which `--max-errors` does not cover.
+        (errors.into_iter()).try_for_each(|(status, error)| {
+            match status == StatusCode::BAD_REQUEST {
+                true => self.skip_row(error),
+                false => Err(error),
+            }
+        })
     }
 }

@@ -287,9 +287,10 @@ async fn fetch_schema(client: &Client, name: &str) -> Result<Schema> {
     let mappings = index
         .find_member("mappings")
         .context("the response has no [mappings]")?;
-    // The settings that a mapping can refer to.
+    // The settings that a mapping or a write depends on.
     let settings = [
         "analysis",
+        "mapping",
         "similarity",
         "max_ngram_diff",
         "max_shingle_diff",

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
+use arrow_array::types::Float64Type;
 use arrow_schema::DataType;
 use freshdex_core::json::{JsonValue, decode_text};
 
@@ -34,8 +35,13 @@ impl Shape {
                 for index in (0..lists.len()).filter(|&index| lists.is_valid(index)) {
                     self.extend_length_range(lists.value_length(index) as usize);
                 }
-                if matches!(element.data_type(), DataType::List(_)) {
-                    self.kinds |= NESTED_ARRAY;
+                match element.data_type() {
+                    DataType::List(_) => self.kinds |= NESTED_ARRAY,
+                    DataType::Float64 if !self.has_amounts => {
+                        let numbers = lists.values().as_primitive::<Float64Type>();
+                        self.has_amounts = numbers.iter().flatten().any(is_precise_amount);
+                    }
+                    data_type => self.has_amounts |= data_type.is_decimal(),
                 }
                 let needs_values = self.observe_array(lists.values(), leaf_types)?;
                 Ok(needs_values || self.kinds == FRACTION)

@@ -63,6 +63,8 @@ pub struct Shape {
     first_padded_fraction: Option<String>,
     /// Bit `n` is set if a quoted number has `n` decimals.
     decimal_counts: u64,
+    /// Whether a list has a number whose digits matter, so that it is no vector.
+    has_amounts: bool,
     /// Replaces the proposed type.
     type_name: Option<String>,
     members: IndexMap<String, Shape>,
@@ -156,6 +158,10 @@ impl Shape {
                 {
                     self.kinds |= NESTED_ARRAY;
                 }
+                let parse_number =
+                    |element: &JsonValue<'_>| element.get_scalar_text()?.parse().ok();
+                self.has_amounts = self.has_amounts
+                    || (elements.iter().filter_map(parse_number)).any(is_precise_amount);
                 return elements
                     .iter()
                     .for_each(|element| self.observe_value(element));
@@ -224,6 +230,7 @@ impl Shape {
         self.kinds |= later.kinds;
         self.empty_column_kinds |= later.empty_column_kinds;
         self.decimal_counts |= later.decimal_counts;
+        self.has_amounts |= later.has_amounts;
         self.first_padded_fraction = self
             .first_padded_fraction
             .take()
@@ -284,6 +291,12 @@ impl Shape {
                 "has dates, but is indexed as a string: a blank string is not a date".to_owned(),
             ));
         }
+        if has_any(BOOLEAN) && has_any(BLANK) && self.has_only(BOOLEAN) {
+            return Ok(Some(
+                "has booleans, but is indexed as a string: a blank string would match [false]"
+                    .to_owned(),
+            ));
+        }
         if let Some(text) = &self.first_padded_fraction
             && !has_any(BARE_NUMBER)
             && self.has_only(INTEGER | FRACTION | PADDED_FRACTION)
@@ -305,6 +318,15 @@ impl Shape {
             ));
         }
         let (shortest, longest) = self.length_range.unwrap_or_default();
+        if self.has_amounts
+            && shortest == longest
+            && longest >= MIN_VECTOR_DIMENSION
+            && has_any(FRACTION)
+        {
+            return Ok(Some(
+                "has numbers that would lose digits in a [knn_vector], so it is not one".to_owned(),
+            ));
+        }
         let is_ragged = shortest < longest && longest >= MIN_EMBEDDING_DIMENSION;
         Ok(
             (is_ragged && has_any(FRACTION) && self.has_only(INTEGER | FRACTION)).then(|| {
@@ -357,7 +379,7 @@ impl Shape {
         if let Some(type_name) = &self.type_name {
             return Some(format!(r#"{{"type": {}}}"#, serde_json::json!(type_name)));
         }
-        let can_be_vector = can_be_vector && self.kinds & NESTED_ARRAY == 0;
+        let can_be_vector = can_be_vector && self.kinds & NESTED_ARRAY == 0 && !self.has_amounts;
         let fractions = if self.kinds & BARE_NUMBER == 0 {
             FRACTION
         } else {
@@ -380,7 +402,7 @@ impl Shape {
                     .then(|| format!(r#"{{"properties": {{{}}}}}"#, properties.join(", ")));
             }
             kinds if kinds == 0 || kinds & (OBJECT | OPAQUE) != 0 => return None,
-            BOOLEAN => "boolean",
+            BOOLEAN if self.kinds & BLANK == 0 => "boolean",
             INTEGER => "long",
             kinds
                 if kinds & fractions != 0 && self.has_only(INTEGER | WIDE_INTEGER | fractions) =>
