@@ -117,3 +117,71 @@ fn rebuild_keeps_later_changes_of_the_mapping_that_its_body_repeats() {
     let mappings: Value = serde_json::from_str(&completed.mappings_json).unwrap();
     assert_eq!(mappings, expected);
 }
+
+/// Returns the mapping of the field `title` after a rebuild from `old` to `requested`, during which it gets `update`.
+fn rebuild_beside_update([old, requested, update]: [Value; 3]) -> Value {
+    let wrap_field =
+        |field: Value| json!({"properties": {"box": {"properties": {"title": field}}}});
+    let body = json!({"mappings": wrap_field(old)});
+    let action = RebuildAction::Start {
+        task_number: 1,
+        request_json: json!({"mappings": wrap_field(requested)}).to_string(),
+    };
+    let mut definition = parse_index_definition("shop", body.to_string().as_bytes())
+        .and_then(|definition| definition.apply_rebuild_action(&action, 0))
+        .and_then(|definition| definition.merge_mappings(&wrap_field(update).to_string()))
+        .unwrap();
+    while let Some(pending) = &definition.schema.pending_mapping {
+        let action = RebuildAction::Complete(pending.version);
+        definition = definition.apply_rebuild_action(&action, 0).unwrap();
+    }
+    let task = definition.schema.rebuild_task.as_ref().unwrap();
+    assert_eq!(task.end, Some((0, RebuildOutcome::Completed)));
+    let mut mappings: Value = serde_json::from_str(&definition.mappings_json).unwrap();
+    mappings["properties"]["box"]["properties"]["title"].take()
+}
+
+#[test]
+fn rebuilt_field_keeps_later_changes_of_the_parameters_that_it_repeats() {
+    let create_keyword = |limit: u32| json!({"type": "keyword", "ignore_above": limit});
+    let create_text = |analyzer: &str, fields: Value| json!({"type": "text", "analyzer": analyzer, "fields": fields});
+    let [short, long] = [10, 100].map(|limit| json!({"raw": create_keyword(limit)}));
+    let added = json!({"raw": create_keyword(10), "other": create_keyword(5)});
+    let lowercase = json!({"type": "keyword", "normalizer": "lowercase"});
+    for (mappings, expected) in [
+        (
+            [
+                create_text("simple", short.clone()),
+                create_text("english", short.clone()),
+                create_text("simple", long.clone()),
+            ],
+            create_text("english", long),
+        ),
+        (
+            [
+                create_text("simple", short.clone()),
+                create_text("english", short),
+                create_text("simple", added.clone()),
+            ],
+            create_text("english", added),
+        ),
+        (
+            [json!({"type": "keyword"}), lowercase, create_keyword(100)],
+            json!({"type": "keyword", "normalizer": "lowercase", "ignore_above": 100}),
+        ),
+        (
+            [create_keyword(10), create_keyword(20), create_keyword(100)],
+            create_keyword(20),
+        ),
+        (
+            [
+                json!({"type": "keyword"}),
+                json!({"type": "long"}),
+                create_keyword(100),
+            ],
+            json!({"type": "long"}),
+        ),
+    ] {
+        assert_eq!(rebuild_beside_update(mappings), expected);
+    }
+}

@@ -1,12 +1,14 @@
 //! Reduces the body of a rebuild to its changes.
 //!
 //! A body may repeat all settings and mappings of its index. The rebuild stores only what differs at its start, so its end reverts
-//! nothing that another request has changed meanwhile.
+//! nothing that another request has changed meanwhile. A changed leaf is stored whole, so it follows the later changes
+//! of the parameters that it repeats.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
+use super::properties::get_type_name;
 use super::rebuild_target::is_enabled_object;
 use super::{SettingsUpdate, flatten_settings, nest_dotted_names, parse_optional_body};
 use crate::json::JsonValue;
@@ -52,6 +54,74 @@ fn retain_changed_mappings(live: &JsonValue<'_>, update: &mut JsonValue<'_>) -> 
         (live_value, value) => live_value.is_none_or(|other| !is_equivalent(other, value)),
     });
     !members.is_empty()
+}
+
+/// Returns the reduced body `request_json` after `PUT _mapping` has changed the first of `mappings_json` to the second.
+pub(super) fn update_repeated_parts(
+    request_json: &str,
+    mappings_json: [&String; 2],
+) -> Result<String> {
+    let [old, new] = mappings_json.map(|json| -> Result<_> {
+        let mut mappings = JsonValue::parse_text(json)?;
+        nest_dotted_names("", &mut mappings)?;
+        Ok(mappings)
+    });
+    let mut body = parse_optional_body(request_json.as_bytes())?;
+    let Some(mappings) = body.find_member_mut("mappings") else {
+        return Ok(request_json.to_owned());
+    };
+    nest_dotted_names("", mappings)?;
+    update_repeated_parameters(mappings, &old?, &new?);
+    Ok(body.to_string())
+}
+
+/// Gives `requested` the value in `new` of each parameter that it has as in `old`, and the multi-fields that `new` adds.
+fn update_repeated_parameters<'a>(
+    requested: &mut JsonValue<'a>,
+    old: &JsonValue<'a>,
+    new: &JsonValue<'a>,
+) {
+    let is_replaced = !(is_enabled_object(requested) && is_enabled_object(new));
+    let has_same_type = get_type_name(requested).ok() == get_type_name(old).ok();
+    let keys = [old, new].into_iter().flat_map(|mapping| match mapping {
+        JsonValue::Object(members) => &members[..],
+        _ => &[],
+    });
+    for key in BTreeSet::from_iter(keys.map(|(key, _)| key)) {
+        let [old_value, new_value] = [old, new].map(|mapping| mapping.find_member(key));
+        if let ("properties" | "fields", Some(JsonValue::Object(children))) = (&**key, new_value) {
+            for (name, new_child) in children {
+                let old_child = old_value.and_then(|children| children.find_member(name));
+                let child = (requested.find_member_mut(key))
+                    .and_then(|children| children.find_member_mut(name));
+                match (child, old_child) {
+                    (Some(child), Some(old_child)) => {
+                        update_repeated_parameters(child, old_child, new_child);
+                    }
+                    (None, None) if is_replaced && key == "fields" => {
+                        requested
+                            .get_or_insert_member(key.clone(), JsonValue::Object(Vec::new()))
+                            .get_or_insert_member(name.clone(), new_child.clone());
+                    }
+                    _ => {}
+                }
+            }
+            continue;
+        }
+        let is_repeated = match (requested.find_member(key), old_value) {
+            (Some(value), Some(old_value)) => is_equivalent(value, old_value),
+            // Another type may not have the parameter.
+            (None, None) => is_replaced && has_same_type,
+            _ => false,
+        };
+        match new_value.filter(|_| is_repeated) {
+            Some(value) => {
+                *requested.get_or_insert_member(key.clone(), JsonValue::Null) = value.clone()
+            }
+            None if is_repeated => drop(requested.remove_member(key)),
+            None => {}
+        }
+    }
 }
 
 /// Ignores the order of members, and quotes around scalars.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::properties::{SchemaBuilder, get_type_name};
+use super::rebuild_body::update_repeated_parts;
 use super::{MAX_MAPPINGS_BYTES, NewField, check_mappings_size, create_conflict_error, join_path};
 use crate::date::DateFormat;
 use crate::json::{JsonMembers, JsonValue};
@@ -61,6 +62,10 @@ impl IndexDefinition {
         definition
             .schema
             .apply_change(|schema| SchemaBuilder::new(schema).add_mappings(&update, true))?;
+        if let Some(pending) = &mut definition.schema.pending_mapping {
+            let mappings = [&self.mappings_json, &definition.mappings_json];
+            pending.request_json = update_repeated_parts(&pending.request_json, mappings)?;
+        }
         Ok(definition)
     }
 
