@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use freshdex_core::catalog::{StoredOnlyFields, Templates};
 use freshdex_core::mapping::parse_duration;
-use freshdex_core::pinned_index::PinnedIndex;
-use freshdex_core::search::SearchRequest;
 use freshdex_core::service::Index;
 use http::StatusCode;
 use serde_json::json;
@@ -19,10 +17,10 @@ use crate::handlers::Request;
 use crate::rebuild;
 use crate::response::{Response, create_json_response};
 use crate::route::Endpoint;
-use crate::search::year_numbers::create_ambiguous_year_query;
 use crate::search::{Search, SearchScope};
 use crate::state::{
-    Call, ContextId, call_all_processes, call_process, create_missing_task_error, resolve_search,
+    Call, ContextId, call_all_processes, call_process, check_year_numbers,
+    create_missing_task_error, resolve_search,
 };
 
 /// Answers a change by query of a missing index, under `ignore_unavailable`.
@@ -108,29 +106,6 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     start_task(request, change, search).await
 }
 
-/// Fails if `search` has a year as a number for a field in which a row may have one as milliseconds. The two would be
-/// compared in different units.
-async fn check_year_numbers(
-    pinned: &dyn PinnedIndex,
-    index: &Index,
-    search: &Search,
-) -> freshdex_core::Result<()> {
-    let schema = &index.definition.schema;
-    for &field_id in &search.year_number_fields {
-        let request = SearchRequest::new(create_ambiguous_year_query(schema, field_id), 1);
-        if let Some(hit) = pinned.search(request).await?.hits.first() {
-            return Err(freshdex_core::Error::invalid_request(format!(
-                "the query has a year as a number for [{}], but row [{:.100}] has a value from 1000 to 9999 ms there, \
-                 which may be a year that was indexed before cluster version 5; write such rows again, \
-                 or send the year as a string",
-                schema.get_field(field_id).name,
-                hit.document.key
-            )));
-        }
-    }
-    Ok(())
-}
-
 /// The snapshot is taken before the response, so a task never selects a row that is written after it.
 async fn start_task(
     request: &mut Request<'_>,
@@ -146,7 +121,7 @@ async fn start_task(
     let open_scroll = async {
         let pinned = api.service.clone().pin_index(&change.index).await?;
         pinned.delay_drains().await?;
-        check_year_numbers(&*pinned, &change.index, &search).await?;
+        check_year_numbers(api, &change.index, Some(&*pinned), &search).await?;
         pinned
             .open_scroll(search.request, !search.is_unordered)
             .await

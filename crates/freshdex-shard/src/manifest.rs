@@ -56,6 +56,9 @@ pub(crate) struct FlushPoint {
     /// The rows below this id need no repair.
     #[serde(default)]
     pub repair_cursor: RowId,
+    /// The rows below this id have no year that is indexed as milliseconds.
+    #[serde(default)]
+    pub year_cursor: RowId,
 }
 
 /// How far the members of deltas have been moved into their groups.

@@ -1,15 +1,9 @@
-# After the upgrade, a search for a year as a number misses the rows that 0.3.0 found
+# After the upgrade, a search for a year as a number missed the rows that 0.3.0 found
 
-**Open.** Found by the tester of the second fixes. It breaks CORE-4 and QUERY-1. **0.3.0 does not have it**: it is a regression of cd0ff388.
-
-**Symptom.** A row of 0.3.0 has `{"day": 2020}` in a `date` field. There, as on OpenSearch, `term: 2020` and `gte: 2020` match it, and `lt: 2000` does not. After the upgrade all three answers are inverted, with status 200.
-An alias with such a filter selects the wrong rows too. `docvalue_fields` shows 2020 for the row, while its sort value is 2,020 ms.
-
-**Cause.** The query reads the number as a year, and the row keeps its milliseconds. Only a change by query calls `check_year_numbers`. docs/api.md has the repair, but says only of changes by query that they are affected.
-The known test `test_year_number_that_was_indexed_before_version_5_is_a_year` has a string bound, with which 0.3.0 was wrong too.
-
-**Possible fix.** Apply the same check to searches with a year number, or index the affected rows again at version 5.
-
-The fix that caused it stays, because a delete by query with a year removed all rows before.
-
-**Test.** `test_year_number_still_matches_its_row_after_the_upgrade`. It passes with the year as a string in the row, and accepts a 400.
+- **Found by:** the tester of the second fixes. It was a regression of cd0ff388.
+- **Symptom:** a row of 0.3.0 has `{"day": 2020}`. After the upgrade, `term: 2020` and `gte: 2020` missed it and `lt: 2000` matched it, with status 200.
+- **Cause:** the query read the number as a year, and the row kept its milliseconds. Two earlier fixes had changed only queries and new rows.
+- **Fix:** the missing rule is that stored rows migrate with the meaning. At cluster version 5, each shard logs `RepairYears` steps, which index the dates of 1,000-9,999 ms again and keep sources and versions. Until then every search with a year number gets 400 for such a field, as a change by query did.
+- **Rejected:** the existing repair pass, which reads the text of every row and drives rebuilds; a repair at load time, which would make old and new replicas diverge.
+- **Test:** `freshdex-shard/tests/shard/year_repair.rs`, the store `version-4-operations`, and `test_year_number_still_matches_its_row_after_the_upgrade`, which failed before.
+- **Cost:** one more search per date field that a query compares with a year number, and one scan of the date columns after the upgrade. Neither was measured.

@@ -65,6 +65,11 @@ fn parse_selection(
              which would change other rows; send one bound per side"
         )));
     }
+    if let Some(description) = search.ambiguous_operand {
+        return Err(Error::invalid_request(format!(
+            "a change by query cannot select rows by {description}"
+        )));
+    }
     let mut fields = StoredOnlyFields::from_definition(definition)?;
     fields.add_template_fields(templates, &definition.name)?;
     let schema = &definition.schema;

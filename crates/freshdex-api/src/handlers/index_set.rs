@@ -23,7 +23,8 @@ use crate::search::{
     parse_optional_object,
 };
 use crate::state::{
-    Api, ResponsePlan, SearchOverrides, build_response, execute_search, parse_body, run_search,
+    Api, ResponsePlan, SearchOverrides, build_response, check_year_numbers, execute_search,
+    parse_body, run_search,
 };
 
 /// The indexes of one search that are read at the same time.
@@ -127,6 +128,7 @@ impl IndexSetSearch<'_> {
         let (format, response, quota) = if self.is_count {
             let search = parse_body(api, index, scope, self.body.clone(), parse_count_body).await?;
             class = search.class;
+            check_year_numbers(api, index, None, &search).await?;
             let response = api.service.search(index, search.request).await?;
             let quota = SourceQuota::new(&api.response_budget, 0);
             (search.format, response, quota)

@@ -20,7 +20,7 @@ use crate::search::{SearchScope, parse_optional_object};
 use crate::state::parse_search_request;
 use crate::state::{
     Call, ContextId, FirstIdRequest, PageRequest, PointInTime, ScrollContext, ScrollId,
-    call_all_processes, call_process,
+    call_all_processes, call_process, check_year_numbers,
 };
 
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -92,6 +92,7 @@ async fn read_first_page(request: &mut Request<'_>) -> Result<Response, ApiError
     search
         .validate_scroll()
         .map_err(ApiError::failed_validation)?;
+    check_year_numbers(api, &index, None, &search).await?;
     let mut context = ScrollContext::open_scroll(api, index, search).await?;
     let context_id = ContextId::generate_id(api.service.get_process_id());
     let page_request = PageRequest {

@@ -121,26 +121,29 @@ impl QueryParser<'_> {
         self.year_number_fields
             .extend(year.is_some().then_some(field_id));
         let value = year.as_ref().unwrap_or(value);
-        Ok(
-            match OperandParser::new(field, self.clock).parse_operand(value)? {
-                Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
-                    field_id,
-                    values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
-                },
-                Operand::Exact(scalar) => Query::Terms {
-                    field_id,
-                    values: vec![scalar],
-                },
-                Operand::Integers { first, last } => {
-                    let to_bound = |integer| {
-                        i64::try_from(integer)
-                            .ok()
-                            .map(|integer| Bound::Included(Scalar::Integer(integer)))
-                    };
-                    create_range(field_id, to_bound(first), to_bound(last))
-                }
+        let operands = OperandParser::new(field, self.clock);
+        let operand = operands.parse_operand(value)?;
+        if let Some(description) = operands.describe_ambiguity(value, &operand) {
+            self.ambiguous_operand = Some(description);
+        }
+        Ok(match operand {
+            Operand::Exact(Scalar::String(text)) if field.options.is_some() => Query::Terms {
+                field_id,
+                values: vec![Scalar::String(self.normalize_keyword(field_id, &text)?)],
             },
-        )
+            Operand::Exact(scalar) => Query::Terms {
+                field_id,
+                values: vec![scalar],
+            },
+            Operand::Integers { first, last } => {
+                let to_bound = |integer| {
+                    i64::try_from(integer)
+                        .ok()
+                        .map(|integer| Bound::Included(Scalar::Integer(integer)))
+                };
+                create_range(field_id, to_bound(first), to_bound(last))
+            }
+        })
     }
 
     pub(super) fn parse_terms(&mut self, body: &JsonValue<'_>) -> Result<Query> {
@@ -241,16 +244,19 @@ impl QueryParser<'_> {
             self.year_number_fields
                 .extend(year.is_some().then_some(field_id));
             let bound = year.as_ref().unwrap_or(bound);
-            Ok(match bound {
-                JsonValue::Null => Some(Bound::Unbounded),
-                _ => match operands.parse_bound(bound)? {
-                    Operand::Exact(Scalar::String(text)) => {
-                        Operand::Exact(Scalar::String(self.normalize_keyword(field_id, &text)?))
-                    }
-                    operand => operand,
+            if *bound == JsonValue::Null {
+                return Ok(Some(Bound::Unbounded));
+            }
+            let operand = match operands.parse_bound(bound)? {
+                Operand::Exact(Scalar::String(text)) => {
+                    Operand::Exact(Scalar::String(self.normalize_keyword(field_id, &text)?))
                 }
-                .into_bound(is_lower, is_inclusive),
-            })
+                operand => operand,
+            };
+            if let Some(description) = operands.describe_ambiguity(bound, &operand) {
+                self.ambiguous_operand = Some(description);
+            }
+            Ok(operand.into_bound(is_lower, is_inclusive))
         };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;

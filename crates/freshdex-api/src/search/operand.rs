@@ -11,10 +11,11 @@ use freshdex_core::ip::encode_address;
 use freshdex_core::json::JsonValue;
 use freshdex_core::number::Decimal;
 use freshdex_core::schema::{Field, FieldKind};
-use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
+use freshdex_core::value::{FieldValue, Scalar, YEAR_NUMBERS, coerce_text, create_value_error};
 
 use super::attribute_query::create_field_type_error;
 use super::date_math::{DateParser, RequestClock};
+use super::year_numbers::has_ambiguous_years;
 
 /// A value of a search, in the domain of a field's indexed values.
 pub(super) enum Operand {
@@ -95,6 +96,39 @@ impl<'a> OperandParser<'a> {
             ..self.field.clone()
         };
         OperandParser { field, ..self }.parse_operand(value)
+    }
+
+    /// Describes `value`, which has given `operand`, if OpenSearch refuses it or reads it as a year.
+    pub fn describe_ambiguity(self, value: &JsonValue<'_>, operand: &Operand) -> Option<String> {
+        let (field, text) = (self.field, value.get_scalar_text()?);
+        let is_negative_year = || {
+            let year = text
+                .strip_prefix('-')
+                .and_then(|digits| digits.parse().ok());
+            year.is_some_and(|year| YEAR_NUMBERS.contains(&year))
+                && has_ambiguous_years(field, self.dates.format)
+        };
+        let is_out_of_range = match (operand, field.kind) {
+            (&Operand::Integers { first, last }, FieldKind::Integer) => {
+                i32::try_from(first).and(i32::try_from(last)).is_err()
+            }
+            (&Operand::Integers { first, last }, FieldKind::Long) => {
+                i64::try_from(first).and(i64::try_from(last)).is_err()
+            }
+            (Operand::Exact(Scalar::Float(float)), _) => float.is_infinite(),
+            _ => false,
+        };
+        let reason = if is_out_of_range {
+            "is out of range for its type"
+        } else if is_negative_year() {
+            "may be a year or milliseconds; use [format] [epoch_millis], or a whole date"
+        } else {
+            return None;
+        };
+        Some(format!(
+            "the value [{text:.100}] of [{}], which {reason}",
+            field.name
+        ))
     }
 
     pub fn parse_operand(self, value: &JsonValue<'_>) -> Result<Operand> {

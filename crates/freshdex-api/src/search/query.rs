@@ -50,6 +50,8 @@ pub(super) struct QueryParser<'a> {
     pub searches_all_fields: bool,
     /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
     pub overridden_bound_field: Option<String>,
+    /// A value that OpenSearch refuses or reads differently, with its field and the reason.
+    pub ambiguous_operand: Option<String>,
     /// The `date` fields that a clause compares with a year as a JSON number.
     pub year_number_fields: std::collections::BTreeSet<FieldId>,
     /// The mappings of `scope`, once a clause has needed them.
@@ -246,6 +248,7 @@ impl<'a> QueryParser<'a> {
             field_patterns: Vec::new(),
             searches_all_fields: false,
             overridden_bound_field: None,
+            ambiguous_operand: None,
             year_number_fields: Default::default(),
             mappings: Default::default(),
         }

@@ -44,6 +44,8 @@ pub struct Search {
     pub(crate) searches_all_fields: bool,
     /// The field of a `range` in which another key has removed a bound or changed its inclusiveness.
     pub(crate) overridden_bound_field: Option<String>,
+    /// A value that OpenSearch refuses or reads differently, with its field and the reason.
+    pub(crate) ambiguous_operand: Option<String>,
     /// The `date` fields that a clause compares with a year as a JSON number.
     pub(crate) year_number_fields: std::collections::BTreeSet<freshdex_core::FieldId>,
     /// A part of the request that needs cluster version 4.
@@ -319,6 +321,7 @@ impl Search {
             field_patterns: Vec::new(),
             searches_all_fields: false,
             overridden_bound_field: None,
+            ambiguous_operand: None,
             year_number_fields: Default::default(),
             version_4_feature: None,
             pipeline_name: None,
@@ -332,6 +335,7 @@ impl Search {
         self.field_patterns = parser.field_patterns;
         self.searches_all_fields = parser.searches_all_fields;
         self.overridden_bound_field = parser.overridden_bound_field;
+        self.ambiguous_operand = parser.ambiguous_operand;
         self.year_number_fields = parser.year_number_fields;
         self.index_names = parser.index_names;
         let has_script_sort =

@@ -1,7 +1,7 @@
 //! A JSON number of four digits in a `date` field, which OpenSearch reads as a year.
 //!
 //! A row that was indexed before semantics version 5 has such a number as milliseconds, and the index does not tell it
-//! from a real time in the first 10 seconds of 1970.
+//! from a real time in the first 10 seconds of 1970. Its shard indexes it again once the cluster has that version.
 
 use std::ops::Bound;
 
@@ -14,7 +14,7 @@ use freshdex_core::schema::{Field, FieldKind, Schema};
 use freshdex_core::value::{Scalar, YEAR_NUMBERS};
 
 /// Returns whether `format` reads four digits as a year in a string, but as milliseconds in a number.
-fn has_ambiguous_years(field: &Field, format: &DateFormat) -> bool {
+pub(super) fn has_ambiguous_years(field: &Field, format: &DateFormat) -> bool {
     field.kind == FieldKind::Date
         && format.reads_numbers_as_millis()
         && format.parse_text("2000", Rounding::Down) != Some(2000)

@@ -35,8 +35,8 @@ pub use registry::Registry;
 pub use response_builder::{ResponsePlan, build_response};
 pub use scroll::{FirstIdRequest, PageRequest, ScrollContext, ScrollId};
 pub use search_runner::{
-    SearchOverrides, execute_search, parse_body, parse_search_request, resolve_search, run_search,
-    write_search_response,
+    SearchOverrides, check_year_numbers, execute_search, parse_body, parse_search_request,
+    resolve_search, run_search, write_search_response,
 };
 pub use task::{Task, TaskRegistry, create_missing_task_error};
 pub use task_progress::Progress;

@@ -8,7 +8,7 @@ use freshdex_core::catalog::StoredOnlyFields;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::scoring::ScoringStatistics;
-use freshdex_core::search::SearchResponse;
+use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Schema};
 
@@ -19,6 +19,7 @@ use crate::index_permission::IndexPermission;
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::JsonBuffer;
+use crate::search::year_numbers::create_ambiguous_year_query;
 use crate::search::{ResponseFormat, Search, SearchScope, check_mergeable, parse_search};
 
 /// Writing a response mostly copies sources, which is this many times faster than parsing.
@@ -80,6 +81,7 @@ pub async fn execute_search<'a>(
         ));
     }
     *class = search.class;
+    check_year_numbers(api, index, overrides.pinned, &search).await?;
     let mut request = search.request;
     let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize);
     let deadline = (search.timeout).and_then(|timeout| Instant::now().checked_add(timeout));
@@ -108,6 +110,34 @@ pub async fn execute_search<'a>(
         quota,
         deadline,
     })
+}
+
+/// Fails if `search` has a year as a number for a field in which a row may still have one as milliseconds. The two
+/// would be compared in different units.
+pub async fn check_year_numbers(
+    api: &Api,
+    index: &Index,
+    pinned: Option<&dyn PinnedIndex>,
+    search: &Search,
+) -> freshdex_core::Result<()> {
+    let schema = &index.definition.schema;
+    for &field_id in &search.year_number_fields {
+        let request = SearchRequest::new(create_ambiguous_year_query(schema, field_id), 1);
+        let execution = match pinned {
+            Some(pinned) => pinned.search(request),
+            None => api.service.search(index, request),
+        };
+        if let Some(hit) = execution.await?.hits.first() {
+            return Err(Error::invalid_request(format!(
+                "the query has a year as a number for [{}], but row [{:.100}] has a value from 1000 to 9999 ms there, \
+                 which may be a year that was indexed before cluster version 5; wait until the upgraded cluster has \
+                 indexed it again, or send the year as a string",
+                schema.get_field(field_id).name,
+                hit.document.key
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the text of `response` without the closing brace.

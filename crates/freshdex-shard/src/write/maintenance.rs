@@ -1,6 +1,6 @@
 //! Changes that the owner logs by itself, so that resource use follows the live data without further writes.
 //!
-//! They take versions like writes, but every row keeps its source, `_version` and `_seq_no`. Only a rebuild changes its indexed values.
+//! They take versions like writes, but every row keeps its source, `_version` and `_seq_no`. Only a rebuild or a repair changes its indexed values.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -58,6 +58,8 @@ pub enum MaintenanceStep {
     MoveRowsV5 { max_bytes: u32 },
     /// Like `RepairRows`, but a rebuild changes no source, and no live field before its completion.
     RepairRowsV5 { max_bytes: u32 },
+    /// Indexes the dates again that may be years, in the rows from `first_row_id` on.
+    RepairYears { first_row_id: RowId, max_bytes: u32 },
 }
 
 impl MaintenanceStep {
@@ -70,7 +72,9 @@ impl MaintenanceStep {
                 SemanticsVersion::V3
             }
             Self::MoveRowsV4 { .. } => SemanticsVersion::V4,
-            Self::MoveRowsV5 { .. } | Self::RepairRowsV5 { .. } => SemanticsVersion::V5,
+            Self::MoveRowsV5 { .. } | Self::RepairRowsV5 { .. } | Self::RepairYears { .. } => {
+                SemanticsVersion::V5
+            }
         }
     }
 }
@@ -107,6 +111,13 @@ impl ShardWriter {
             Some(match semantics >= SemanticsVersion::V5 {
                 true => MaintenanceStep::RepairRowsV5 { max_bytes },
                 false => MaintenanceStep::RepairRows { max_bytes },
+            })
+        } else if semantics >= SemanticsVersion::V5
+            && let Some(first_row_id) = self.find_unrepaired_year_row()
+        {
+            Some(MaintenanceStep::RepairYears {
+                first_row_id,
+                max_bytes,
             })
         } else if !self.needs_moves() {
             None
@@ -149,8 +160,13 @@ impl ShardWriter {
                 }
                 MaintenanceStep::RepairRows { max_bytes }
                 | MaintenanceStep::RepairRowsV5 { max_bytes } => {
+                    writer.rewind_year_repair(writer.repair_cursor, context.semantics);
                     writer.repair_rows(context, max_bytes as usize)
                 }
+                MaintenanceStep::RepairYears {
+                    first_row_id,
+                    max_bytes,
+                } => writer.repair_years(context, first_row_id, max_bytes as usize),
                 MaintenanceStep::MoveRows { max_bytes }
                 | MaintenanceStep::MoveRowsV3 { max_bytes }
                 | MaintenanceStep::MoveRowsV4 { max_bytes }
@@ -311,6 +327,9 @@ impl ShardWriter {
         let row_id = self.rows.directory.allocate_row();
         if old_row_id >= self.repair_cursor {
             self.rewind_repair(row_id);
+        }
+        if old_row_id >= self.year_cursor {
+            self.year_cursor = self.year_cursor.min(row_id);
         }
         let entry = self.assign_version(row_id);
         self.rows.directory.stage_key(row_id, key, hash_key(key));

@@ -25,6 +25,7 @@ mod stored_row;
 mod unmapped_names;
 mod upgrade;
 mod window;
+mod year_repair;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -131,6 +132,8 @@ pub struct ShardWriter {
     fold: FoldProgress,
     /// See [`FlushPoint::repair_cursor`].
     repair_cursor: RowId,
+    /// See [`FlushPoint::year_cursor`].
+    year_cursor: RowId,
     /// Why the last step of the repair pass has stopped at its cursor.
     rebuild_failure: Option<String>,
     /// Whether the last step that moved rows has left more to move.
@@ -173,6 +176,7 @@ impl ShardWriter {
             remembered_deletes,
             fold: flushed.fold,
             repair_cursor: flushed.repair_cursor,
+            year_cursor: flushed.year_cursor,
             rebuild_failure: None,
             is_moving: false,
             rebuild: None,
@@ -311,6 +315,7 @@ impl ShardWriter {
             schema: self.schema,
             fold: self.fold,
             repair_cursor: self.repair_cursor,
+            year_cursor: self.year_cursor,
         };
         self.shard
             .rotate_memtables(end, self.rows.memtables.list_readers());

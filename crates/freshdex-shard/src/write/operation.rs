@@ -32,7 +32,7 @@ impl ShardWriter {
         batch.context.semantics = operation.semantics;
         if operation.semantics >= SemanticsVersion::V3 {
             if self.version == 0 {
-                self.repair_cursor = REPAIR_END;
+                (self.repair_cursor, self.year_cursor) = (REPAIR_END, REPAIR_END);
             }
             // The client repeats a refused operation, which would then undo this one.
             if let Some(&status) = batch.refused_keys.get(operation.key) {
@@ -241,6 +241,7 @@ impl ShardWriter {
         if change.needs_repair {
             self.rewind_repair(row_id);
         }
+        self.rewind_year_repair(row_id, operation.semantics);
         if is_delete || existing_row_id.is_none() {
             self.stage_delete_expiry(batch.delete_retention, operation, entry);
         }

@@ -110,11 +110,11 @@ impl ShardWriter {
             }
             change.keeps_live_fields = is_isolated;
             let stays_outdated = is_isolated && self.may_lack_values(&mut row, row_id)?;
-            change.evaluate_rebuild(&mut row, &members, stays_outdated)?;
+            change.evaluate_rebuild(&mut row, &members, stays_outdated, &[])?;
         } else if is_isolated && rebuild.is_last_completed && row.keeps_dotted_keys()? {
             let members = row.read_renamed_members()?;
             let members = sort_members(&row, &members);
-            change.evaluate_rebuild(&mut row, &members, false)?;
+            change.evaluate_rebuild(&mut row, &members, false, &[])?;
         } else {
             let field_ids = rebuild.retired_fields.iter().copied();
             change
@@ -156,12 +156,14 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
 }
 
 impl<'a> RowChange<'a> {
-    /// Replaces `row` by its own `members`, and writes only the payloads that differ.
-    fn evaluate_rebuild(
+    /// Replaces `row` by its own `members`, and writes only the payloads that differ. The live fields `renewed_ids` are
+    /// exempt from [`Self::keeps_live_fields`].
+    pub(super) fn evaluate_rebuild(
         &mut self,
         row: &mut StoredRow<'a, '_>,
         members: &[SourceMember<'a>],
         stays_outdated: bool,
+        renewed_ids: &[FieldId],
     ) -> Result<()> {
         self.add_changed_fields(row);
         self.fields
@@ -173,6 +175,7 @@ impl<'a> RowChange<'a> {
                 let field = row.context.definition.schema.get_field(field_id);
                 field.get_stage() != FieldStage::Live
                     || field.get_child_role() == Some(ChildRole::Patches)
+                    || renewed_ids.contains(&field_id)
             });
         }
         if stays_outdated {

@@ -25,3 +25,4 @@ mod semantics;
 mod spellings;
 mod splits;
 mod write_model;
+mod year_repair;

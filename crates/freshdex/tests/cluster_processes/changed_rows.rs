@@ -193,15 +193,54 @@ async fn year_number_is_not_compared_with_a_year_that_was_indexed_as_millis() ->
         json!({"range": {"day": {"lt": 2020}}}),
         json!({"nested": nested}),
     ] {
+        for endpoint in ["_delete_by_query", "_search", "_count", "_search?scroll=1m"] {
+            let result = client
+                .post_json(&format!("/events/{endpoint}"), json!({"query": query}))
+                .await;
+            let error = result.unwrap_err().to_string();
+            assert!(
+                error.contains("400") && error.contains("row [0]"),
+                "{endpoint}: {error}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_refuses_a_value_that_opensearch_refuses_or_reads_as_a_year() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties = json!({
+        "stock": {"type": "integer"}, "serial": {"type": "long"}, "price": {"type": "float"}, "day": {"type": "date"},
+    });
+    let row = json!({"stock": 1, "serial": 1, "price": 1, "day": "1900-01-01"});
+    create_index(client, "shop", properties, &[row]).await?;
+    for query in [
+        json!({"range": {"stock": {"lt": 1_u64 << 40}}}),
+        json!({"range": {"serial": {"gt": -1e30}}}),
+        json!({"range": {"price": {"lte": 1e300}}}),
+        json!({"bool": {"must_not": {"terms": {"stock": [5, 1_u64 << 31]}}}}),
+        json!({"range": {"day": {"lt": -2020}}}),
+        json!({"range": {"day": {"lt": "-2020"}}}),
+    ] {
         let result = client
-            .post_json("/events/_delete_by_query", json!({"query": query}))
+            .post_json("/shop/_delete_by_query", json!({"query": query}))
             .await;
         let error = result.unwrap_err().to_string();
-        assert!(
-            error.contains("400") && error.contains("row [0]"),
-            "{error}"
-        );
+        assert!(error.contains("cannot select rows by the value"), "{error}");
+        assert_eq!(search_keys(client, "shop", &query).await?, "0");
     }
+    let ranges = [
+        json!({"range": {"stock": {"lte": i32::MAX}}}),
+        json!({"range": {"day": {"lt": -2020, "format": "epoch_millis"}}}),
+    ];
+    let body = json!({"query": {"bool": {"filter": ranges}}});
+    assert_eq!(
+        client.post_json("/shop/_delete_by_query", body).await?["deleted"],
+        1
+    );
     Ok(())
 }
 

@@ -64,7 +64,8 @@ async fn check_indexes(cluster: &Cluster, answers: &Answers) -> Result<()> {
 async fn crash_loop_of_the_release_opens_with_every_acknowledged_result() -> Result<()> {
     let mut objects = read_objects("version-4-operations")?;
     let answers = (objects.remove(ANSWERS_PATH)).context("the answers are missing")?;
-    let answers: Answers = serde_json::from_slice(&answers)?;
+    let mut answers: Answers = serde_json::from_slice(&answers)?;
+    // The store has paused merges, which also holds the repair of years.
     let (_directory, mut cluster) = start_cluster(objects, 2, &[]).await?;
     check_indexes(&cluster, &answers).await?;
     cluster.kill_nodes(&[0, 1], CacheFault::Lost).await?;
@@ -79,9 +80,18 @@ async fn crash_loop_of_the_release_opens_with_every_acknowledged_result() -> Res
         let mapping = client.get_json("/rebuilding/_mapping").await?;
         let price = &mapping["rebuilding"]["mappings"]["properties"]["price"];
         ensure!(price["type"] == "double", "{mapping}");
+        let query =
+            json!({"bool": {"filter": [{"term": {"day": 2022}}, {"term": {"start": 2020}}]}});
+        let response = client
+            .post_json("/years/_count", json!({"query": query}))
+            .await?;
+        ensure!(response["count"] == 1, "{response}");
         Ok(())
     })
     .await?;
+    for (_, answers) in &mut answers {
+        answers.retain(|(body, _)| body["sort"] != json!(["day", "start"]));
+    }
     check_indexes(&cluster, &answers).await
 }
 
