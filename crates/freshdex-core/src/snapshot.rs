@@ -96,6 +96,13 @@ pub trait SnapshotService: Send + Sync {
         snapshot_id: u64,
     ) -> Result<SnapshotDescription>;
 
+    /// Returns the snapshots that the cluster itself holds, without a request to the repository's location. If it has
+    /// one, they are this cluster's running and failed ones.
+    async fn list_cluster_snapshots(
+        &self,
+        repository_name: &str,
+    ) -> Result<Vec<SnapshotDescription>>;
+
     /// Returns the snapshots in the order of their start.
     async fn list_snapshots(&self, repository_name: &str) -> Result<Vec<SnapshotDescription>>;
 

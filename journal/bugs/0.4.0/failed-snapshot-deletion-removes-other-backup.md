@@ -1,7 +1,8 @@
-# Deleting a failed snapshot deletes another cluster's successful one
+# Deleting a failed snapshot deleted another cluster's snapshot of that name
 
 - **Found by:** the operator tester.
-- **Symptom:** two clusters shared a repository. The first one's snapshot failed before its copy, and the second stored one of the same name. The first cluster's restore got 400, and its `DELETE` erased the second cluster's snapshot too.
-- **Cause, as read:** a snapshot takes its name in the repository only when its copy starts. `list_snapshots` merges the catalog's and the repository's entries by id, `restore_snapshot` takes the first with the name, and `delete_snapshots` all of them.
-- **Open.**
-- **Test:** `test_failed_snapshots_deletion_keeps_another_clusters_snapshot` in `tests/known_issues/test_open_backups.py`.
+- **Symptom:** a snapshot failed before it reached a shared repository, and another cluster then stored one of that name. One `DELETE` removed both.
+- **Cause:** the deletion selected every snapshot with the name, from the catalog and the repository.
+- **Fix:** a name that the cluster's own catalog has means only that snapshot. A wildcard still selects both. A restore takes the successful one.
+- **Test:** `test_failed_snapshots_deletion_keeps_another_clusters_snapshot` in `tests/known_issues/test_restores.py`.
+- **Cost:** none.

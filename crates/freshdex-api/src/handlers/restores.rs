@@ -112,8 +112,10 @@ pub async fn restore_snapshot(
     let waits = request.parameters.get_flag("wait_for_completion")?;
     let options = RestoreOptions::parse_body(&parse_optional_object(&request.body)?)?;
     let service = request.api.service.get_snapshot_service()?;
-    let mut snapshots = service.list_snapshots(repository_name).await?.into_iter();
-    let snapshot = (snapshots.find(|snapshot| snapshot.name == name))
+    let snapshots = service.list_snapshots(repository_name).await?.into_iter();
+    // Another cluster may have stored a snapshot with the name of a failed one.
+    let snapshot = (snapshots.filter(|snapshot| snapshot.name == name))
+        .max_by_key(|snapshot| snapshot.end_millis.is_some() && snapshot.failure.is_none())
         .ok_or_else(|| Error::snapshot_not_found(repository_name, name))?;
     if snapshot.end_millis.is_none() || snapshot.failure.is_some() {
         let reason = format!("snapshot [{repository_name}:{name}] is in progress or has failed");

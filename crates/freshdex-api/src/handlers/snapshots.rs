@@ -173,6 +173,20 @@ async fn create_snapshot(
     ))
 }
 
+/// Returns the snapshots of the cluster itself that `expression` has the exact names of, and its other patterns.
+async fn find_cluster_snapshots<'a>(
+    request: &Request<'_>,
+    repository_name: &str,
+    expression: &'a str,
+) -> Result<(Vec<SnapshotDescription>, Vec<&'a str>), ApiError> {
+    let mut patterns = parse_patterns(Some(expression))?.unwrap_or_else(|| vec!["*"]);
+    let service = request.api.service.get_snapshot_service()?;
+    let mut snapshots = service.list_cluster_snapshots(repository_name).await?;
+    snapshots.retain(|snapshot| patterns.contains(&snapshot.name.as_str()));
+    patterns.retain(|pattern| snapshots.iter().all(|snapshot| snapshot.name != *pattern));
+    Ok((snapshots, patterns))
+}
+
 async fn select_snapshots(
     request: &Request<'_>,
     repository_name: &str,
@@ -180,7 +194,14 @@ async fn select_snapshots(
 ) -> Result<Vec<SnapshotDescription>, ApiError> {
     let patterns = parse_patterns(Some(expression))?.unwrap_or_else(|| vec!["*"]);
     let service = request.api.service.get_snapshot_service()?;
-    let mut snapshots = service.list_snapshots(repository_name).await?;
+    let mut snapshots = match service.list_snapshots(repository_name).await {
+        Ok(snapshots) => snapshots,
+        // A snapshot that has failed for the same cause still shows its reason.
+        Err(error) => match find_cluster_snapshots(request, repository_name, expression).await? {
+            (snapshots, other_patterns) if other_patterns.is_empty() => snapshots,
+            _ => return Err(error.into()),
+        },
+    };
     let is_match = |pattern: &str, snapshot: &SnapshotDescription| match pattern {
         "_current" => snapshot.end_millis.is_none(),
         _ => matches_wildcard(pattern, &snapshot.name),
@@ -218,7 +239,12 @@ async fn delete_snapshots(
     if let Some(name) = expression.split(',').find(|name| name.starts_with('_')) {
         return Err(Error::snapshot_not_found(repository_name, name).into());
     }
-    let snapshots = select_snapshots(request, repository_name, expression).await?;
+    // A running or failed snapshot needs no listing, and another cluster may have stored one with the same name.
+    let (mut snapshots, patterns) =
+        find_cluster_snapshots(request, repository_name, expression).await?;
+    if !patterns.is_empty() {
+        snapshots.extend(select_snapshots(request, repository_name, &patterns.join(",")).await?);
+    }
     let snapshot_ids = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.id));
     let service = request.api.service.get_snapshot_service()?;
     (service.delete_snapshots(repository_name, &snapshot_ids)).await?;

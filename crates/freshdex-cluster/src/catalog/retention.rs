@@ -43,6 +43,35 @@ pub(crate) struct Retention {
         deserialize_with = "deserialize_added_member"
     )]
     pub measured_time: MeasuredTime,
+    /// From cluster version 5.
+    #[serde(
+        default,
+        skip_serializing_if = "is_default",
+        deserialize_with = "deserialize_added_member"
+    )]
+    pub deletions: Deletions,
+}
+
+/// The deletions of snapshots in repositories with a location.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deletions {
+    /// By the token of their change. No restore of their snapshots starts.
+    pub pending: BTreeMap<u64, Deletion>,
+    /// A restore that has read its repository at a lower count may have missed a deletion.
+    pub finished_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub location: RepositoryLocation,
+    pub snapshot_ids: Vec<u64>,
+}
+
+impl Deletions {
+    pub(crate) fn list_snapshot_ids(&self) -> Vec<u64> {
+        let ids = self.pending.values().flat_map(|other| &other.snapshot_ids);
+        ids.copied().collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,6 +229,16 @@ impl Retention {
         self.indexes.get(&index_id)?.restore.as_ref()
     }
 
+    /// Returns the indexes with an unfinished restore from one of `snapshot_ids` in a repository with a location.
+    pub(crate) fn list_restores_from(&self, snapshot_ids: &[u64]) -> impl Iterator<Item = IndexId> {
+        (self.indexes.iter()).filter_map(|(index_id, index)| match &index.restore {
+            Some(RestoreSource::Repository { snapshot_id, .. }) => {
+                snapshot_ids.contains(snapshot_id).then_some(*index_id)
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the index and the timestamp that each unfinished restore pins.
     pub(crate) fn list_restore_pins(&self) -> impl Iterator<Item = (IndexId, Timestamp)> {
         (self.indexes.values()).filter_map(|index| match index.restore {
@@ -248,6 +287,18 @@ impl Retention {
 }
 
 impl ClusterState {
+    /// Fails if a restore needs one of `snapshot_ids`.
+    pub(crate) fn check_snapshots_unused(&self, snapshot_ids: &[u64]) -> Result<()> {
+        let mut index_ids = self.retention.list_restores_from(snapshot_ids);
+        match index_ids.find_map(|id| self.indexes.get(&id)) {
+            Some(index) => Err(Error::invalid_request(format!(
+                "index [{}] is being restored from the snapshot",
+                index.index.definition.name
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns whether the index is deleted, and not retired yet.
     pub(crate) fn is_index_deleted(&self, index_id: IndexId) -> bool {
         (self.indexes.get(&index_id)).is_some_and(|index| index.index.definition.is_deleted)

@@ -10,7 +10,9 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
-use crate::catalog::retention::{RestoreSource, RetainedIndex, Retention, Snapshot, SnapshotPin};
+use crate::catalog::retention::{
+    Deletion, RestoreSource, RetainedIndex, Retention, Snapshot, SnapshotPin,
+};
 use crate::rpc::Context;
 
 /// They bound the catalog and the restore points of a manifest.
@@ -36,6 +38,21 @@ pub(crate) enum RetentionChange {
     /// Every shard of a deleted index has a terminal manifest.
     RetireIndex(IndexId),
     DeleteHistory(String),
+    /// From cluster version 5, like the following ones. Unlike `DeleteSnapshots`, it fails during a restore.
+    StartDeletion(Deletion),
+    /// Has the token of its start.
+    FinishDeletion(u64),
+    /// Like `Restore`. Fails with [`ErrorKind::OutdatedDefinition`] if the repository must be read again.
+    RestoreFromRepository {
+        indexes: Vec<RestoredIndex>,
+        snapshot_id: u64,
+        /// The value from before the repository was read.
+        finished_deletion_count: u64,
+        /// Of the snapshot's shards, which may be from another cluster.
+        max_timestamp: Timestamp,
+    },
+    /// A deleted index has never served, so it has no history.
+    CancelRestore(IndexId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,7 +66,7 @@ pub(crate) struct RestoredIndex {
 impl Coordinator {
     pub(super) fn change_retention(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         change: RetentionChange,
         token: u64,
     ) -> Result<()> {
@@ -73,6 +90,30 @@ impl Coordinator {
             RetentionChange::Restore(indexes) => self.restore_indexes(context, indexes, token)?,
             RetentionChange::RetireIndex(index_id) => self.remove_index(index_id),
             RetentionChange::DeleteHistory(index_name) => self.delete_history(&index_name)?,
+            RetentionChange::StartDeletion(deletion) => {
+                self.state.check_snapshots_unused(&deletion.snapshot_ids)?;
+                let retention = self.edit_retention();
+                (retention.snapshots).retain(|id, _| !deletion.snapshot_ids.contains(id));
+                retention.deletions.pending.insert(token, deletion);
+            }
+            RetentionChange::FinishDeletion(start_token) => {
+                let deletions = &mut self.edit_retention().deletions;
+                deletions.pending.remove(&start_token);
+                deletions.finished_count += 1;
+            }
+            RetentionChange::RestoreFromRepository {
+                indexes,
+                snapshot_id,
+                finished_deletion_count,
+                max_timestamp,
+            } => {
+                self.check_deletions(snapshot_id, finished_deletion_count)?;
+                // The history of a restored index must start above the timestamps that it inherits.
+                context.observe_clock(max_timestamp.to_micros() + 1);
+                self.clock_timestamp = context.read_clock_timestamp();
+                self.restore_indexes(context, indexes, token)?
+            }
+            RetentionChange::CancelRestore(index_id) => self.remove_window(index_id),
         }
         self.prune_retention();
         self.record_change_token(token);
@@ -256,6 +297,20 @@ impl Coordinator {
                 snapshot.description.shard_counts.insert(name, shard_count);
             });
         }
+    }
+
+    /// Fails if a deletion may have removed the snapshot since the catalog had `finished_count`.
+    fn check_deletions(&self, snapshot_id: u64, finished_count: u64) -> Result<()> {
+        let deletions = &self.state.retention.deletions;
+        if deletions.list_snapshot_ids().contains(&snapshot_id) {
+            let message = "another request is deleting the snapshot";
+            return Err(Error::new(ErrorKind::SnapshotNotFound, message));
+        }
+        if deletions.finished_count != finished_count {
+            let message = "another request has deleted a snapshot";
+            return Err(Error::new(ErrorKind::OutdatedDefinition, message));
+        }
+        Ok(())
     }
 
     fn check_source(&self, source: &RestoreSource) -> Result<()> {

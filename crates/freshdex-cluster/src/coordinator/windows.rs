@@ -87,7 +87,7 @@ impl Coordinator {
         }
     }
 
-    fn remove_window(&mut self, index_id: IndexId) {
+    pub(super) fn remove_window(&mut self, index_id: IndexId) {
         (self.edit_retention().indexes.entry(index_id)).and_modify(|index| index.window = None);
     }
 

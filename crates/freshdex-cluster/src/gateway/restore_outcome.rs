@@ -16,6 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
 /// Leaves time for a repair from a cache, and for another owner.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(15);
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Gateway {
     /// After an error, the index remains, and its shards continue their attempts.
@@ -73,9 +74,21 @@ impl Gateway {
         }
     }
 
-    /// Returns whether the restore of `index` has ended. It waits only if every shard has an owner that serves.
-    pub(super) async fn await_restore_end(&self, index: &Index) -> bool {
-        self.find_serving_view(index).await.is_some() && self.wait_until_served(index).await.is_ok()
+    /// Waits for the end of the restore of `index`, if that is deleted or every shard has an owner that serves.
+    pub(super) async fn await_restore_end(&self, index: &Index) {
+        if index.definition.is_deleted {
+            let has_restore = || {
+                (self.endpoint.state.load().retention)
+                    .find_restore(index.id)
+                    .is_some()
+            };
+            let start_time = self.runtime.get_time();
+            while has_restore() && self.runtime.get_elapsed(start_time) < CANCELLATION_TIMEOUT {
+                self.runtime.sleep(POLL_INTERVAL).await;
+            }
+        } else if self.find_serving_view(index).await.is_some() {
+            _ = self.wait_until_served(index).await;
+        }
     }
 
     /// Returns a confirmed view once each shard of `index` has an owner, with or without a table.

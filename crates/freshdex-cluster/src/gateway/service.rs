@@ -202,10 +202,24 @@ impl Gateway {
         index: &Index,
         goal: MaintenanceGoal,
     ) -> Result<Timestamp> {
-        let freeze_timestamp = self
-            .submit_write(index, None, WriteOrigin::default())
-            .await?
-            .commit_timestamp;
+        let freeze_timestamp = self.freeze_shards(index).await?;
+        (self.wait_for_goal(index, goal, freeze_timestamp)).await?;
+        Ok(freeze_timestamp)
+    }
+
+    /// Returns the timestamp of a freeze of all shards.
+    pub(super) async fn freeze_shards(&self, index: &Index) -> Result<Timestamp> {
+        let freeze = self.submit_write(index, None, WriteOrigin::default());
+        Ok(freeze.await?.commit_timestamp)
+    }
+
+    /// Waits until `goal` holds on every shard for the writes up to `freeze_timestamp`.
+    pub(super) async fn wait_for_goal(
+        &self,
+        index: &Index,
+        goal: MaintenanceGoal,
+        freeze_timestamp: Timestamp,
+    ) -> Result<()> {
         let wait_for_shard = |shard_id| async move {
             let key = ShardKey {
                 index_id: index.id,
@@ -238,7 +252,7 @@ impl Gateway {
         };
         futures::future::try_join_all((0..index.definition.get_shard_count()).map(wait_for_shard))
             .await
-            .map(|_| freeze_timestamp)
+            .map(drop)
     }
 }
 

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, ErrorKind, Result, Timestamp};
-use freshdex_runtime::Executor;
+use freshdex_runtime::{Executor, Time};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Gateway;
@@ -17,21 +18,26 @@ use crate::catalog::retention::Snapshot;
 use crate::catalog::{ClusterState, ShardKey};
 use crate::coordinator::retention::RetentionChange;
 use crate::replica::requests::MaintenanceGoal;
+use crate::replica::storage::manifest::ManifestObject;
 use crate::replica::storage::repository::Descriptor;
+use crate::replica::storage::repository::copier::CopyProgress;
 use crate::replica::storage::restore::ShardImage;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const CONCURRENT_INDEXES: usize = 16;
 const CONCURRENT_SHARDS: usize = 8;
-/// A snapshot fails once its attempts have failed for this long, for example because a shard is red.
+/// A snapshot or a deletion fails once its attempts have made no progress for this long, for example because a shard is red.
 const FAILURE_TIMEOUT: Duration = Duration::from_mins(2);
+/// The PUTs of a cancelled copy can arrive for this long.
+const DELETION_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
     PinSnapshot(u64),
     CopySnapshot(u64),
     RetireIndex(IndexId),
+    FinishDeletion(u64),
 }
 
 fn list_jobs(state: &ClusterState) -> BTreeSet<Job> {
@@ -44,6 +50,7 @@ fn list_jobs(state: &ClusterState) -> BTreeSet<Job> {
     let deleted_ids = index_ids.filter(|id| state.is_index_deleted(*id));
     (state.retention.snapshots.iter().filter_map(find_job))
         .chain(deleted_ids.map(Job::RetireIndex))
+        .chain((state.retention.deletions.pending.keys().copied()).map(Job::FinishDeletion))
         .collect()
 }
 
@@ -53,6 +60,7 @@ impl Gateway {
         loop {
             self.runtime.sleep(POLL_INTERVAL).await;
             let state = self.endpoint.state.load();
+            self.replicas.copy_resources.release_descriptors(&state);
             let jobs = match state.coordinator == self.endpoint.member.id {
                 true => list_jobs(&state),
                 false => BTreeSet::new(),
@@ -68,28 +76,31 @@ impl Gateway {
 
     /// Runs until the catalog no longer has `job`.
     async fn repeat_job(self: Arc<Self>, job: Job) {
-        let mut failure_start_time = None;
+        if let Job::FinishDeletion(_) = job {
+            self.runtime.sleep(DELETION_DELAY).await;
+        }
+        let (progress, mut success_time) = (CopyProgress::default(), self.runtime.get_time());
         loop {
             let state = self.endpoint.state.load_full();
             let result = match job {
-                Job::PinSnapshot(id) => self.pin_snapshot(&state, id).await,
-                Job::CopySnapshot(id) => self.copy_snapshot(&state, id).await,
+                Job::PinSnapshot(id) => self.pin_snapshot(&state, id, &mut success_time).await,
+                Job::CopySnapshot(id) => self.copy_snapshot(&state, id, &progress).await,
                 Job::RetireIndex(id) => self.retire_index(&state, id).await,
+                Job::FinishDeletion(token) => self.finish_deletion(&state, token).await,
             };
-            match (result, job) {
-                (Err(error), Job::PinSnapshot(id) | Job::CopySnapshot(id)) => {
-                    let start_time = *failure_start_time.get_or_insert(self.runtime.get_time());
-                    if self.runtime.get_elapsed(start_time) >= FAILURE_TIMEOUT
+            let progress_time = success_time.max(progress.get_last_time());
+            match result {
+                Ok(()) => success_time = self.runtime.get_time(),
+                Err(error)
+                    if self.runtime.get_elapsed(progress_time) >= FAILURE_TIMEOUT
                         || matches!(
                             error.kind,
                             ErrorKind::InvalidRequest | ErrorKind::SnapshotAlreadyExists
-                        )
-                    {
-                        let change = RetentionChange::FailSnapshot(id, error.message);
-                        _ = self.change_retention(change).await;
-                    }
+                        ) =>
+                {
+                    self.fail_job(job, error).await
                 }
-                _ => failure_start_time = None,
+                Err(_) => {}
             }
             let delay = match job {
                 Job::PinSnapshot(_) => POLL_INTERVAL / 2,
@@ -99,8 +110,28 @@ impl Gateway {
         }
     }
 
-    /// Pins one freeze of each index that has no pin yet.
-    async fn pin_snapshot(&self, state: &ClusterState, snapshot_id: u64) -> Result<()> {
+    async fn fail_job(&self, job: Job, error: Error) {
+        let change = match job {
+            Job::PinSnapshot(id) | Job::CopySnapshot(id) => {
+                RetentionChange::FailSnapshot(id, error.message)
+            }
+            Job::FinishDeletion(token) => {
+                tracing::warn!(%error, "a deleted snapshot's objects may remain until the next deletion");
+                RetentionChange::FinishDeletion(token)
+            }
+            // It ends with the history of the index.
+            Job::RetireIndex(_) => return,
+        };
+        _ = self.change_retention(change).await;
+    }
+
+    /// Pins one freeze of each index that has no pin yet. Sets `success_time` if that adds a pin.
+    async fn pin_snapshot(
+        &self,
+        state: &ClusterState,
+        snapshot_id: u64,
+        success_time: &mut Time,
+    ) -> Result<()> {
         let Some(snapshot) = state.retention.snapshots.get(&snapshot_id) else {
             return Ok(());
         };
@@ -110,8 +141,11 @@ impl Gateway {
         let unpinned = snapshot.pins.iter().filter(|(_, pin)| pin.is_none());
         let indexes = unpinned.filter_map(|(id, _)| Some(state.indexes.get(id)?.index.clone()));
         let flush_index = |index: Index| async move {
-            let timestamp = self.maintain_shards(&index, MaintenanceGoal::Flush).await?;
-            Ok((self.find_frozen_index(index).await?, timestamp))
+            // A change of the definition after the freeze does not affect it.
+            let timestamp = self.freeze_shards(&index).await?;
+            let index = self.find_frozen_index(index).await?;
+            (self.wait_for_goal(&index, MaintenanceGoal::Flush, timestamp)).await?;
+            Ok((index, timestamp))
         };
         // A copy into another bucket reads the files, and a clone opens them.
         let stays_in_store = (snapshot.repository_name.as_ref())
@@ -130,6 +164,7 @@ impl Gateway {
         let pins = Vec::from_iter(results.iter().flatten().cloned());
         if !pins.is_empty() {
             (self.change_retention(RetentionChange::PinSnapshot(snapshot_id, pins))).await?;
+            *success_time = self.runtime.get_time();
         }
         results.into_iter().try_for_each(|result| result.map(drop))
     }
@@ -178,7 +213,12 @@ impl Gateway {
     }
 
     /// Copies a pinned snapshot into its repository, and then releases the pins.
-    async fn copy_snapshot(&self, state: &ClusterState, snapshot_id: u64) -> Result<()> {
+    async fn copy_snapshot(
+        &self,
+        state: &ClusterState,
+        snapshot_id: u64,
+        progress: &CopyProgress,
+    ) -> Result<()> {
         let retention = &state.retention;
         let Some(snapshot) = retention.snapshots.get(&snapshot_id) else {
             return Ok(());
@@ -187,8 +227,6 @@ impl Gateway {
         let Some(repository) = self.find_external_repository(state, repository_name)? else {
             return Ok(());
         };
-        self.run_repository_request(repository.verify_access(true))
-            .await?;
         let store = self.replicas.transfer_store.without_tracking();
         let mut descriptor = Descriptor::default();
         for (index_id, pin) in snapshot.list_pins() {
@@ -200,12 +238,55 @@ impl Gateway {
             let definition = index.definitions[&pin.definition_version].clone();
             (descriptor.indexes).insert(definition.name.clone(), (definition, images));
         }
-        (repository.store_snapshot(&store, &snapshot.description, &descriptor)).await?;
+        let deleted_ids = retention.deletions.list_snapshot_ids();
+        (repository.store_snapshot(&snapshot.description, &descriptor, &deleted_ids, progress))
+            .await?;
         let change = RetentionChange::DeleteSnapshots(vec![snapshot_id]);
         self.change_retention(change).await.map(drop)
     }
 
+    /// Repeats the deletion of its gateway, which may have failed, or have preceded a request of a cancelled copy.
+    async fn finish_deletion(&self, state: &ClusterState, token: u64) -> Result<()> {
+        let Some(deletion) = state.retention.deletions.pending.get(&token) else {
+            return Ok(());
+        };
+        let repository = self.replicas.open_repository(&deletion.location)?;
+        repository.delete_snapshots(&deletion.snapshot_ids).await?;
+        repository.collect_garbage().await?;
+        (self
+            .change_retention(RetentionChange::FinishDeletion(token))
+            .await)
+            .map(drop)
+    }
+
+    /// Returns whether a restored shard of the index is still incomplete. No shard takes a write until all are complete.
+    async fn has_incomplete_shard(&self, state: &ClusterState, index_id: IndexId) -> Result<bool> {
+        let Some(index) = state.indexes.get(&index_id) else {
+            return Ok(false);
+        };
+        let store = self.replicas.transfer_store.without_tracking();
+        for key in (0..index.shards.len() as u32).map(|shard_id| ShardKey { index_id, shard_id }) {
+            if state.find_shard_restore(key).is_some() {
+                let manifest = ManifestObject::new(&store, index, key)
+                    .read_manifest()
+                    .await?;
+                if manifest.is_restoring || manifest.epoch == 0 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     async fn retire_index(&self, state: &ClusterState, index_id: IndexId) -> Result<()> {
+        if state.get_cluster_version() >= ClusterVersion::V5
+            && self.has_incomplete_shard(state, index_id).await?
+        {
+            return (self
+                .change_retention(RetentionChange::CancelRestore(index_id))
+                .await)
+                .map(drop);
+        }
         let manifests = self.read_manifests(state, index_id).await?;
         if manifests.iter().all(|manifest| manifest.is_terminal) {
             (self.change_retention(RetentionChange::RetireIndex(index_id))).await?;

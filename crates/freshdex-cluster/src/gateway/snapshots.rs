@@ -10,7 +10,8 @@ use freshdex_core::mapping::RebuildAction;
 use freshdex_core::schema::rebuild::RebuildOutcome;
 use freshdex_core::service::{Index, IndexId, Service};
 use freshdex_core::snapshot::{
-    HistoryStatus, Repository, RestoreTarget, SnapshotDescription, SnapshotService,
+    HistoryStatus, Repository, RepositoryLocation, RestoreTarget, SnapshotDescription,
+    SnapshotService,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::{Executor, Pool};
@@ -18,7 +19,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::Gateway;
-use crate::catalog::retention::{RestoreSource, Snapshot, SnapshotPin};
+use crate::catalog::retention::{Deletion, RestoreSource, Snapshot, SnapshotPin};
 use crate::catalog::{ClusterState, ShardKey};
 use crate::coordinator::administration::Administration;
 use crate::coordinator::retention::{RestoredIndex, RetentionChange};
@@ -28,7 +29,7 @@ use crate::replica::storage::repository::ExternalRepository;
 use crate::replica::storage::repository::layout::are_repositories_nested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The store client repeats every failed request, also one for a bucket that does not exist.
+/// For the steps that have few and small store requests.
 const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The definition of each index of a snapshot, and where its shards are.
@@ -130,13 +131,12 @@ impl Gateway {
         result.await
     }
 
-    pub(super) async fn run_repository_request<T>(
+    async fn call_repository<T: Send + 'static>(
         &self,
-        request: impl Future<Output = Result<T>>,
+        request: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let result = self
-            .runtime
-            .run_with_timeout(REPOSITORY_TIMEOUT, request)
+        let result = (self.runtime)
+            .run_with_timeout(REPOSITORY_TIMEOUT, self.run_store_task(request))
             .await;
         result.unwrap_or_else(|| {
             Err(Error::new(
@@ -147,14 +147,6 @@ impl Gateway {
                 ),
             ))
         })
-    }
-
-    async fn call_repository<T: Send + 'static>(
-        &self,
-        request: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        self.run_repository_request(self.run_store_task(request))
-            .await
     }
 
     /// Reads the manifest of each shard of an index that `state` retains.
@@ -215,6 +207,7 @@ impl Gateway {
         &self,
         content: SnapshotContent,
         targets: &[RestoreTarget],
+        create_change: impl FnOnce(Vec<RestoredIndex>) -> RetentionChange,
     ) -> Result<Vec<Index>> {
         let targets = targets.to_vec();
         let cluster_version = self.endpoint.state.load().get_cluster_version();
@@ -240,9 +233,7 @@ impl Gateway {
         };
         let indexes = self.runtime.run_job(Pool::Catalog, describe_all).await?;
         let index_count = indexes.len() as u64;
-        let token = self
-            .change_retention(RetentionChange::Restore(indexes))
-            .await?;
+        let token = self.change_retention(create_change(indexes)).await?;
 
         let state = (self.load_current_state().await)
             .map_err(|error| error.into_partial_failure("the restore has started"))?;
@@ -256,6 +247,43 @@ impl Gateway {
                 "the index was restored, and another request has deleted it",
             )),
         }
+    }
+
+    /// Creates `targets` from a snapshot at `location`, which it reads after `state`.
+    async fn restore_from_repository(
+        &self,
+        state: &ClusterState,
+        location: &RepositoryLocation,
+        snapshot_id: u64,
+        targets: &[RestoreTarget],
+    ) -> Result<Vec<Index>> {
+        let repository = self.replicas.open_repository(location)?;
+        let read = async move { repository.read_descriptor(snapshot_id).await };
+        let indexes = self.run_store_task(read).await?.indexes;
+        let images = indexes.values().flat_map(|(_, images)| images);
+        let max_timestamp = images
+            .map(|image| image.timestamp)
+            .max()
+            .unwrap_or_default();
+        let describe_index = |(index_name, (definition, _))| {
+            let source = RestoreSource::Repository {
+                location: location.clone(),
+                snapshot_id,
+                index_name,
+            };
+            (definition, source)
+        };
+        let create_change = |indexes| match state.get_cluster_version() >= ClusterVersion::V5 {
+            true => RetentionChange::RestoreFromRepository {
+                indexes,
+                snapshot_id,
+                finished_deletion_count: state.retention.deletions.finished_count,
+                max_timestamp,
+            },
+            false => RetentionChange::Restore(indexes),
+        };
+        let content = indexes.into_iter().map(describe_index).collect();
+        (self.create_restored_indexes(content, targets, create_change)).await
     }
 }
 
@@ -313,7 +341,14 @@ impl SnapshotService for Gateway {
         repository_name: &str,
         snapshot_id: u64,
     ) -> Result<SnapshotDescription> {
-        self.wait_for_snapshot_end(snapshot_id).await?;
+        let state = self.wait_for_snapshot_end(snapshot_id).await?;
+        // The repository of a failed snapshot may not answer.
+        if let Some(snapshot) = state.retention.snapshots.get(&snapshot_id)
+            && snapshot.description.failure.is_some()
+            && self.list_snapshots(repository_name).await.is_err()
+        {
+            return Ok(snapshot.description.clone());
+        }
         let snapshots = (self.list_snapshots(repository_name).await)
             .map_err(|error| error.into_partial_failure("the snapshot has ended"))?;
         let mut snapshots = snapshots
@@ -325,6 +360,16 @@ impl SnapshotService for Gateway {
         })
     }
 
+    async fn list_cluster_snapshots(
+        &self,
+        repository_name: &str,
+    ) -> Result<Vec<SnapshotDescription>> {
+        let state = self.load_current_state().await?;
+        state.retention.find_repository(repository_name)?;
+        let snapshots = state.retention.list_snapshots(repository_name);
+        Ok(snapshots.map(|other| other.description.clone()).collect())
+    }
+
     async fn list_snapshots(&self, repository_name: &str) -> Result<Vec<SnapshotDescription>> {
         // A snapshot leaves the catalog only once the repository has it.
         let state = self.load_current_state().await?;
@@ -333,10 +378,13 @@ impl SnapshotService for Gateway {
                 .map(|snapshot| (snapshot.description.id, snapshot.description.clone())),
         );
         if let Some(repository) = self.find_external_repository(&state, repository_name)? {
+            let deleted_ids = state.retention.deletions.list_snapshot_ids();
             for stored in
                 (self.call_repository(async move { repository.list_snapshots().await })).await?
             {
-                if stored.end_millis.is_some() || !snapshots.contains_key(&stored.id) {
+                let is_known =
+                    snapshots.contains_key(&stored.id) || deleted_ids.contains(&stored.id);
+                if stored.end_millis.is_some() || !is_known {
                     snapshots.insert(stored.id, stored);
                 }
             }
@@ -349,28 +397,34 @@ impl SnapshotService for Gateway {
     async fn delete_snapshots(&self, repository_name: &str, snapshot_ids: &[u64]) -> Result<()> {
         let state = self.load_retention_state().await?;
         check_writable(&state, repository_name)?;
-        let repository = self.find_external_repository(&state, repository_name)?;
-        for (index_id, index) in &state.indexes {
-            if let Some(RestoreSource::Repository { snapshot_id, .. }) =
-                state.retention.find_restore(*index_id)
-                && snapshot_ids.contains(snapshot_id)
-                && !self.await_restore_end(&index.index).await
-            {
-                return Err(Error::invalid_request(format!(
-                    "index [{}] is being restored from the snapshot",
-                    index.index.definition.name
-                )));
+        let snapshot_ids = snapshot_ids.to_vec();
+        let mut change = RetentionChange::DeleteSnapshots(snapshot_ids.clone());
+        let Some(location) = &state.retention.find_repository(repository_name)?.location else {
+            return self.change_retention(change).await.map(drop);
+        };
+        for index_id in Vec::from_iter(state.retention.list_restores_from(&snapshot_ids)) {
+            if let Some(index) = state.indexes.get(&index_id) {
+                self.await_restore_end(&index.index).await;
             }
         }
-        let snapshot_ids = snapshot_ids.to_vec();
-        (self.change_retention(RetentionChange::DeleteSnapshots(snapshot_ids.clone()))).await?;
-        let Some(repository) = repository else {
-            return Ok(());
+        (self.endpoint.state.load()).check_snapshots_unused(&snapshot_ids)?;
+        if state.get_cluster_version() >= ClusterVersion::V5 {
+            change = RetentionChange::StartDeletion(Deletion {
+                location: location.clone(),
+                snapshot_ids: snapshot_ids.clone(),
+            });
+        }
+        // This releases the pins, whether or not the repository is reachable.
+        self.change_retention(change).await?;
+        let remove_entries = async {
+            let repository = self.replicas.open_repository(location)?;
+            let copy = repository.clone();
+            (self.call_repository(async move { copy.delete_snapshots(&snapshot_ids).await }))
+                .await?;
+            Ok::<_, Error>(repository)
         };
-        let copy = repository.clone();
-        let result =
-            self.call_repository(async move { copy.delete_snapshots(&snapshot_ids).await });
-        (result.await).map_err(|error| error.into_partial_failure("the deletion has started"))?;
+        let repository = (remove_entries.await)
+            .map_err(|error| error.into_partial_failure("the deletion has started"))?;
         let result = self.run_store_task(async move { repository.collect_garbage().await });
         (result.await).map_err(|error| error.into_partial_failure("the snapshot was deleted"))
     }
@@ -381,30 +435,21 @@ impl SnapshotService for Gateway {
         snapshot_id: u64,
         targets: &[RestoreTarget],
     ) -> Result<Vec<Index>> {
-        let state = self.load_retention_state().await?;
-        let content = match &state.retention.find_repository(repository_name)?.location {
-            None => {
+        loop {
+            let state = self.load_retention_state().await?;
+            let Some(location) = &state.retention.find_repository(repository_name)?.location else {
                 let snapshot = state.retention.snapshots.get(&snapshot_id).ok_or_else(|| {
                     Error::snapshot_not_found(repository_name, &snapshot_id.to_string())
                 })?;
-                list_pinned_content(&state, snapshot)
+                let content = list_pinned_content(&state, snapshot);
+                return (self.create_restored_indexes(content, targets, RetentionChange::Restore))
+                    .await;
+            };
+            match (self.restore_from_repository(&state, location, snapshot_id, targets)).await {
+                Err(error) if error.kind == ErrorKind::OutdatedDefinition => {}
+                result => return result,
             }
-            Some(location) => {
-                let repository = self.replicas.open_repository(location)?;
-                let read = async move { repository.read_descriptor(snapshot_id).await };
-                let describe_index = |(index_name, (definition, _))| {
-                    let source = RestoreSource::Repository {
-                        location: location.clone(),
-                        snapshot_id,
-                        index_name,
-                    };
-                    (definition, source)
-                };
-                let indexes = self.call_repository(read).await?.indexes;
-                indexes.into_iter().map(describe_index).collect()
-            }
-        };
-        self.create_restored_indexes(content, targets).await
+        }
     }
 
     async fn clone_index(&self, target: &RestoreTarget) -> Result<Index> {
@@ -426,7 +471,8 @@ impl SnapshotService for Gateway {
                 Some(failure) => Err(Error::unavailable(failure)),
                 None => {
                     let content = list_pinned_content(&state, snapshot);
-                    self.create_restored_indexes(content, &[target]).await
+                    self.create_restored_indexes(content, &[target], RetentionChange::Restore)
+                        .await
                 }
             },
             None => Err(Error::unavailable("the snapshot for the clone has expired")),
@@ -439,7 +485,8 @@ impl SnapshotService for Gateway {
     async fn restore_history(&self, target: &RestoreTarget, time_millis: i64) -> Result<Index> {
         let source = self.flush_history(&target.source_name, time_millis).await?;
         let targets = std::slice::from_ref(target);
-        Ok((self.create_restored_indexes(vec![source], targets).await?).remove(0))
+        let restore = self.create_restored_indexes(vec![source], targets, RetentionChange::Restore);
+        Ok(restore.await?.remove(0))
     }
 
     async fn wait_for_restore(&self, index: &Index) -> Result<()> {

@@ -30,7 +30,8 @@ use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
 use super::storage::opening::MAX_CONCURRENT_DOWNLOAD_MIB;
 use super::storage::preload::Preloads;
-use super::storage::repository::RepositoryOpener;
+use super::storage::repository::{CopyResources, RepositoryOpener};
+use super::storage::restore::count_concurrent_replays;
 use super::unflushed_budget::UnflushedTotals;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::commit::staging::StagingArea;
@@ -52,6 +53,9 @@ pub(crate) struct ReplicaHost {
     pub control_store: Store,
     pub transfer_store: Store,
     pub(super) repository_opener: RepositoryOpener,
+    pub copy_resources: Arc<CopyResources>,
+    /// One per restored shard that replays a history.
+    pub(super) replay_permits: Semaphore,
     pub cache: Arc<dyn Cache>,
     pub(super) disk_budget: Arc<DiskBudget>,
     /// Of the open replicas.
@@ -106,6 +110,8 @@ impl ReplicaHost {
             control_store,
             transfer_store,
             repository_opener,
+            copy_resources: CopyResources::new(&context.config),
+            replay_permits: Semaphore::new(count_concurrent_replays(&context.config)),
             memory_quarantine: MemoryQuarantine::start(context.runtime.clone(), &cache),
             disk_budget: DiskBudget::new(cache.clone(), context.runtime.clone()),
             cache,

@@ -1,6 +1,7 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
 mod histories;
+mod jobs;
 mod transitions;
 mod verification;
 
@@ -315,10 +316,9 @@ fn clone_opens_although_a_field_is_added_during_its_freeze() {
     });
 }
 
-/// Each start or end of a rebuild during the freeze makes the snapshot repeat that.
+/// Several rebuilds start or end during each flush.
 #[test]
-#[should_panic(expected = "the snapshot has not ended")]
-fn known_issue_snapshot_waits_while_rebuilds_start_and_end() {
+fn snapshot_ends_while_rebuilds_start_and_end() {
     run_directed(1, TOPOLOGY, async |fixture| {
         let operator = Operator::create(&fixture.workload).await?;
         let describe_index = |field_type| {

@@ -6,37 +6,42 @@
 //! Invariant: an object is live while the index has an unfinished snapshot with its prefix, or a complete one that names
 //! it. A snapshot is completed only in an index that still names the files it reuses, so garbage is never named again.
 
+pub(crate) mod copier;
 pub(crate) mod layout;
+pub(super) mod timed_store;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use freshdex_core::snapshot::{RepositoryLocation, SnapshotDescription};
-use freshdex_core::{Error, IndexDefinition, Result, ShardId};
-use freshdex_runtime::{Pool, Runtime, Time};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId};
+use freshdex_runtime::Runtime;
 use freshdex_shard::FileReference;
 use freshdex_wal::Store;
 use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::UpdateVersion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
+use self::copier::{CONCURRENT_FILES, Copier, CopyProgress, RateLimit};
 use self::layout::{
     get_file_directory, get_file_key, get_snapshot_directory, list_owned_paths,
     list_snapshot_objects,
 };
+use self::timed_store::TimedStore;
 use super::files::{CHUNK_BYTES, create_missing_error};
 use super::restore::ShardImage;
-use crate::catalog::ShardKey;
+use crate::catalog::{ClusterState, ShardKey};
+use crate::config::NodeConfig;
 use crate::replica::ReplicaHost;
 
 const INDEX_PATH: &str = "index";
-const CONCURRENT_FILES: usize = 4;
-const CONCURRENT_CHUNKS_PER_FILE: usize = 2;
+/// The chunks of all copies of a node have at most this size in memory.
+const MAX_COPY_MEMORY_BYTES: u64 = 512 << 20;
 
 /// Returns the store for the URL of a repository, or an error if the node's options do not allow it.
 pub type RepositoryOpener = Arc<dyn Fn(&str) -> Result<Store> + Send + Sync>;
@@ -78,107 +83,62 @@ impl Record for Descriptor {
     };
 }
 
-/// Returns the number and the size of each chunk of `file`.
-fn list_chunks(file: &FileReference) -> impl Iterator<Item = (usize, u64)> {
-    let offsets = (0..file.size_bytes).step_by(CHUNK_BYTES);
-    (offsets.map(|offset| (file.size_bytes - offset).min(CHUNK_BYTES as u64))).enumerate()
+type DescriptorRead = Shared<BoxFuture<'static, Result<Arc<Descriptor>>>>;
+
+/// What the copies of one node share.
+pub(crate) struct CopyResources {
+    /// One per KiB.
+    memory_permits: Semaphore,
+    /// By the URL of the repository and the id, those of the snapshots that are being restored.
+    descriptors: Mutex<BTreeMap<(String, u64), DescriptorRead>>,
 }
 
-/// Copies objects between two stores at a bounded rate.
-struct Copier<'a> {
-    runtime: &'a Runtime,
-    source: &'a Store,
-    target: &'a Store,
-    /// What `target` had at the start.
-    existing_sizes: BTreeMap<String, u64>,
-    bytes_per_second: u64,
-    next_read_time: Mutex<Time>,
-}
-
-impl Copier<'_> {
-    async fn read_object(&self, path: &str, size_bytes: u64) -> Result<Bytes> {
-        let delay = {
-            let (now, mut next_time) = (self.runtime.get_time(), self.next_read_time.lock());
-            let start_time = now.max(*next_time);
-            let micros = (size_bytes * 1_000_000).checked_div(self.bytes_per_second);
-            *next_time = start_time + Duration::from_micros(micros.unwrap_or(0));
-            start_time - now
-        };
-        self.runtime.sleep(delay).await;
-        let object = self.source.get_object(path, size_bytes as usize).await;
-        Ok(object.ok_or_else(|| create_missing_error(path))?.value)
-    }
-
-    fn has_copy(&self, file: &FileReference, directory: &str) -> bool {
-        list_chunks(file).all(|(number, size_bytes)| {
-            self.existing_sizes.get(&format!("{directory}/{number}")) == Some(&size_bytes)
+impl CopyResources {
+    pub(crate) fn new(config: &NodeConfig) -> Arc<Self> {
+        let size_bytes = (config.max_unflushed_bytes / 2)
+            .min(config.max_heap_bytes / 8)
+            .clamp(4 * CHUNK_BYTES as u64, MAX_COPY_MEMORY_BYTES);
+        Arc::new(Self {
+            memory_permits: Semaphore::new((size_bytes >> 10) as usize),
+            descriptors: Mutex::default(),
         })
     }
 
-    /// Writes the last chunk only after it has verified the file, so a complete copy is intact.
-    async fn copy_file(&self, file: FileReference, from: String, to: String) -> Result<()> {
-        if self.has_copy(&file, &to) {
-            return Ok(());
-        }
-        let chunks = Vec::from_iter(list_chunks(&file));
-        let (from, last_number) = (&from, chunks.len() - 1);
-        let read_chunk = |(number, size_bytes)| async move {
-            let content = (self.read_object(&format!("{from}/{number}"), size_bytes)).await?;
-            let compute_checksum = move || {
-                let mut hasher = crc32fast::Hasher::new();
-                hasher.update(&content);
-                (number, content, hasher)
-            };
-            Ok(self.runtime.run_job(Pool::Flush, compute_checksum).await)
-        };
-        let mut file_hasher = crc32fast::Hasher::new();
-        let write_chunk = |chunk: Result<(usize, Bytes, crc32fast::Hasher)>| {
-            let (number, content, hasher) = chunk?;
-            file_hasher.combine(&hasher);
-            if number == last_number && file_hasher.clone().finalize() != file.checksum {
-                let message = format!("file {from} is corrupt: its checksum is wrong");
-                return Err(Error::internal(message));
-            }
-            let path = format!("{to}/{number}");
-            Ok(async move {
-                self.target.put_object(&path, content).await;
-                Ok(())
-            })
-        };
-        let reads = stream::iter(chunks).map(read_chunk);
-        let writes = reads.buffered(CONCURRENT_CHUNKS_PER_FILE).map(write_chunk);
-        (writes
-            .try_buffered(CONCURRENT_CHUNKS_PER_FILE)
-            .try_collect())
-        .await
-    }
-
-    /// Each of `files` has its directories in the source and in the target.
-    async fn copy_files(&self, files: Vec<(FileReference, String, String)>) -> Result<()> {
-        let copies = stream::iter(files).map(|(file, from, to)| self.copy_file(file, from, to));
-        copies
-            .buffer_unordered(CONCURRENT_FILES)
-            .try_collect()
-            .await
+    /// Drops the descriptors that no restore of `state` needs.
+    pub(crate) fn release_descriptors(&self, state: &ClusterState) {
+        (self.descriptors.lock())
+            .retain(|(_, id), _| state.retention.list_restores_from(&[*id]).next().is_some());
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct ExternalRepository {
-    store: Store,
+    store: TimedStore,
+    cluster_store: TimedStore,
     runtime: Runtime,
     location: RepositoryLocation,
+    resources: Arc<CopyResources>,
 }
 
 impl ReplicaHost {
+    pub(super) fn create_timed_store(&self, store: &Store) -> TimedStore {
+        TimedStore::new(store, &self.runtime, "the cluster's store".to_owned())
+    }
+
     pub(crate) fn open_repository(
         &self,
         location: &RepositoryLocation,
     ) -> Result<ExternalRepository> {
+        let (store, description) = (
+            (self.repository_opener)(&location.url)?,
+            format!("repository {}", location.url),
+        );
         Ok(ExternalRepository {
-            store: (self.repository_opener)(&location.url)?,
+            store: TimedStore::new(&store, &self.runtime, description),
+            cluster_store: self.create_timed_store(&self.transfer_store.without_tracking()),
             runtime: self.runtime.clone(),
             location: location.clone(),
+            resources: self.copy_resources.clone(),
         })
     }
 }
@@ -187,7 +147,7 @@ impl ExternalRepository {
     async fn read_index(&self) -> Result<(RepositoryIndex, Option<UpdateVersion>)> {
         let stored = self.store.get_record(INDEX_PATH).await?;
         let (index, version) = stored.map(|stored| (stored.value, stored.version)).unzip();
-        if index.is_none() && !list_owned_paths(&self.store).await.is_empty() {
+        if index.is_none() && !list_owned_paths(&self.store).await?.is_empty() {
             // The first snapshot may have started since the first request.
             let stored = self.store.get_record(INDEX_PATH).await?;
             let path = format!("{}/{INDEX_PATH}", self.location.url);
@@ -237,29 +197,16 @@ impl ExternalRepository {
         Ok(entries.map(|entry| entry.description).collect())
     }
 
-    async fn read_descriptor_at(&self, path: &str) -> Result<Descriptor> {
-        let object = self.store.get_object(path, 0).await;
-        let (content, path) = (
-            object.ok_or_else(|| create_missing_error(path))?.value,
-            path.to_owned(),
-        );
-        (self.store.run_codec(content.len(), move || {
-            Descriptor::decode_record(&path, &content)
-        }))
-        .await
-    }
-
     pub(crate) async fn read_descriptor(&self, snapshot_id: u64) -> Result<Descriptor> {
         let entry = self.read_index().await?.0.snapshots.remove(&snapshot_id);
         let path = entry
             .and_then(|entry| entry.descriptor_path)
             .ok_or_else(|| {
                 let url = &self.location.url;
-                Error::unavailable(format!(
-                    "repository {url} has no complete snapshot {snapshot_id}"
-                ))
+                let message = format!("repository {url} has no complete snapshot {snapshot_id}");
+                Error::new(ErrorKind::SnapshotNotFound, message)
             })?;
-        self.read_descriptor_at(&path).await
+        self.store.read_large_record(&path).await
     }
 
     /// Passes the path and the content of each complete snapshot's descriptor to `visit`, until that fails.
@@ -270,21 +217,31 @@ impl ExternalRepository {
     ) -> Result<()> {
         for entry in index.snapshots.values() {
             if let Some(path) = &entry.descriptor_path {
-                visit(path, self.read_descriptor_at(path).await)?;
+                visit(path, self.store.read_large_record(path).await)?;
             }
         }
         Ok(())
     }
 
-    /// Copies the objects of `descriptor` from `source`, and completes the snapshot. It may be repeated, also concurrently.
+    /// Copies the objects of `descriptor`, and completes the snapshot. It may be repeated, also concurrently.
+    ///
+    /// The snapshots with `deleted_ids` do not hold their names.
     pub(crate) async fn store_snapshot(
         &self,
-        source: &Store,
         description: &SnapshotDescription,
         descriptor: &Descriptor,
+        deleted_ids: &[u64],
+        progress: &CopyProgress,
     ) -> Result<()> {
-        let snapshot_id = description.id;
+        let (snapshot_id, directory) = (description.id, get_snapshot_directory(description.id));
+        let create_deletion_error = || Error::invalid_request("the snapshot was deleted");
+        let has_objects = !self.store.list_objects(&directory).await?.is_empty();
         let add_entry = |index: &mut RepositoryIndex| {
+            // Another cluster has deleted the entry, and may still be deleting the objects.
+            if has_objects && !index.snapshots.contains_key(&snapshot_id) {
+                return Err(create_deletion_error());
+            }
+            index.snapshots.retain(|id, _| !deleted_ids.contains(id));
             let mut others = (index.snapshots.iter()).filter(|(id, _)| **id != snapshot_id);
             if others.any(|(_, other)| other.description.name == description.name) {
                 return Err(Error::snapshot_exists(&description.name));
@@ -307,16 +264,15 @@ impl ExternalRepository {
                 Ok(())
             };
             self.visit_descriptors(&index, add_writers).await?;
-            let entry = (index.snapshots.get_mut(&snapshot_id))
-                .ok_or_else(|| Error::invalid_request("the snapshot was deleted"))?;
+            let entry =
+                (index.snapshots.get_mut(&snapshot_id)).ok_or_else(create_deletion_error)?;
             if entry.descriptor_path.is_some() {
                 return Ok(());
             }
             let copy =
-                (self.copy_objects(source, snapshot_id, descriptor.clone(), known_ids)).await?;
-            let directory = get_snapshot_directory(snapshot_id);
+                (self.copy_objects(snapshot_id, descriptor.clone(), known_ids, progress)).await?;
             let path = format!("{directory}/descriptor-{}", self.runtime.generate_random());
-            self.store.put_object(&path, copy.encode_record()).await;
+            self.store.put_object(&path, copy.encode_record()).await?;
             entry.descriptor_path = Some(path);
             entry.description.end_millis =
                 Some((self.runtime.get_wall_clock_micros() / 1000) as i64);
@@ -327,24 +283,26 @@ impl ExternalRepository {
     }
 
     /// Returns `descriptor` with the places of its objects in the repository. A file is reused if one of its `known_ids`
-    /// still has every chunk.
+    /// still has it intact.
     async fn copy_objects(
         &self,
-        source: &Store,
         snapshot_id: u64,
         mut descriptor: Descriptor,
         known_ids: BTreeMap<String, BTreeSet<u64>>,
+        progress: &CopyProgress,
     ) -> Result<Descriptor> {
         let directory = get_snapshot_directory(snapshot_id);
-        let copier = Copier {
+        let copier = &Copier {
             runtime: &self.runtime,
-            source,
+            source: &self.cluster_store,
             target: &self.store,
-            existing_sizes: list_snapshot_objects(&self.store).await,
-            bytes_per_second: self.location.snapshot_bytes_per_second,
-            next_read_time: Mutex::default(),
+            existing_sizes: list_snapshot_objects(&self.store).await?,
+            source_rate: RateLimit::new(self.location.snapshot_bytes_per_second),
+            target_rate: RateLimit::new(self.location.restore_bytes_per_second),
+            memory_permits: &self.resources.memory_permits,
+            progress,
         };
-        let mut files = Vec::new();
+        let mut files = BTreeMap::new();
         for image in descriptor
             .indexes
             .values_mut()
@@ -352,27 +310,31 @@ impl ExternalRepository {
         {
             let locations = image.base.locate_files(image.key);
             for file in image.base.table.list_files() {
-                let file_key = get_file_key(image, file);
-                let writer_id = (known_ids.get(&file_key).into_iter().flatten().copied())
-                    .find(|id| copier.has_copy(file, &get_file_directory(&file_key, *id)))
-                    .unwrap_or(snapshot_id);
-                let to = get_file_directory(&file_key, writer_id);
-                if descriptor.writer_ids.insert(file_key, writer_id).is_none()
-                    && writer_id == snapshot_id
-                {
-                    let writer = locations.find_writer(&file.name);
-                    let from = format!("{}/{}", writer.to_files_directory(), file.name);
-                    files.push((file.clone(), from, to));
-                }
+                let writer = locations.find_writer(&file.name);
+                let from = format!("{}/{}", writer.to_files_directory(), file.name);
+                files.insert(get_file_key(image, file), (file.clone(), from));
             }
             for object in &mut image.history {
-                let content = copier.read_object(&object.path, object.size_bytes).await?;
-                object.verify_content(&content)?;
-                object.path = format!("{directory}/{}", object.path);
-                self.store.put_object(&object.path, content).await;
+                let to = format!("{directory}/{}", object.path);
+                let verify_content = |content: &_| object.verify_content(content);
+                (copier.copy_object(&object.path, &to, object.size_bytes, verify_content)).await?;
+                object.path = to;
             }
         }
-        copier.copy_files(files).await?;
+        let known_ids = &known_ids;
+        let store_file = |(file_key, (file, from)): (String, (FileReference, String))| async move {
+            for writer_id in known_ids.get(&file_key).cloned().unwrap_or_default() {
+                let directory = get_file_directory(&file_key, writer_id);
+                if copier.has_intact_copy(&file, &directory).await? {
+                    return Ok((file_key, writer_id));
+                }
+            }
+            let to = get_file_directory(&file_key, snapshot_id);
+            copier.copy_file(&file, &from, &to).await?;
+            Ok::<_, Error>((file_key, snapshot_id))
+        };
+        let writers = stream::iter(files).map(store_file);
+        descriptor.writer_ids = (writers.buffer_unordered(CONCURRENT_FILES).try_collect()).await?;
         Ok(descriptor)
     }
 
@@ -386,9 +348,29 @@ impl ExternalRepository {
 
     /// Deletes the objects that no snapshot needs.
     pub(crate) async fn collect_garbage(&self) -> Result<()> {
-        let mut paths = list_owned_paths(&self.store).await;
-        let (index, _) = self.read_index().await?;
-        // Objects, and directories whose objects are all live.
+        let mut paths = list_owned_paths(&self.store).await?;
+        let mut index = self.read_index().await?.0;
+        let live_paths = loop {
+            let error = match self.list_live_paths(&index).await {
+                Ok(live_paths) => break live_paths,
+                Err(error) => error,
+            };
+            // A concurrent deletion may have removed a descriptor.
+            let previous = std::mem::replace(&mut index, self.read_index().await?.0);
+            if (previous.snapshots.keys()).all(|id| index.snapshots.contains_key(id)) {
+                return Err(error);
+            }
+        };
+        let is_live = |path: &String| {
+            let mut prefixes = path.match_indices('/').map(|(length, _)| &path[..length]);
+            live_paths.contains(path) || prefixes.any(|prefix| live_paths.contains(prefix))
+        };
+        paths.retain(|path| !is_live(path));
+        self.store.delete_objects(&paths).await
+    }
+
+    /// Returns objects, and directories whose objects are all live.
+    async fn list_live_paths(&self, index: &RepositoryIndex) -> Result<BTreeSet<String>> {
         let mut live_paths = BTreeSet::new();
         let mark_objects = |path: &str, descriptor: Result<Descriptor>| {
             let descriptor = descriptor?;
@@ -406,18 +388,27 @@ impl ExternalRepository {
             live_paths.insert(path.to_owned());
             Ok(())
         };
-        self.visit_descriptors(&index, mark_objects).await?;
+        self.visit_descriptors(index, mark_objects).await?;
         let unfinished =
             (index.snapshots.iter()).filter(|(_, entry)| entry.descriptor_path.is_none());
         live_paths.extend(unfinished.map(|(id, _)| get_snapshot_directory(*id)));
+        Ok(live_paths)
+    }
 
-        let is_live = |path: &String| {
-            let mut prefixes = path.match_indices('/').map(|(length, _)| &path[..length]);
-            live_paths.contains(path) || prefixes.any(|prefix| live_paths.contains(prefix))
+    /// Reads a descriptor once for all shards that this node restores from it.
+    async fn read_shared_descriptor(&self, snapshot_id: u64) -> Result<Arc<Descriptor>> {
+        let key = (self.location.url.clone(), snapshot_id);
+        let start_read = || {
+            let repository = self.clone();
+            let read = async move { repository.read_descriptor(snapshot_id).await };
+            read.map_ok(Arc::new).boxed().shared()
         };
-        paths.retain(|path| !is_live(path));
-        self.store.delete_objects(&paths).await;
-        Ok(())
+        let read = {
+            let mut reads = self.resources.descriptors.lock();
+            reads.retain(|_, read| read.peek().is_none_or(Result::is_ok));
+            reads.entry(key).or_insert_with(start_read).clone()
+        };
+        read.await
     }
 
     pub(super) async fn read_shard(
@@ -426,9 +417,8 @@ impl ExternalRepository {
         index_name: &str,
         shard_id: ShardId,
     ) -> Result<(ShardImage, RepositoryShard)> {
-        let mut descriptor = self.read_descriptor(snapshot_id).await?;
-        let images = (descriptor.indexes.remove(index_name)).map(|(_, images)| images);
-        let images = images.unwrap_or_default();
+        let descriptor = self.read_shared_descriptor(snapshot_id).await?;
+        let images = (descriptor.indexes.get(index_name)).map_or(&[][..], |(_, images)| images);
         let image = images.get(shard_id as usize).cloned().ok_or_else(|| {
             Error::internal(format!(
                 "snapshot {snapshot_id} lacks shard [{index_name}][{shard_id}]"
@@ -438,7 +428,7 @@ impl ExternalRepository {
             bytes_per_second: (self.location.restore_bytes_per_second)
                 .div_ceil(images.len() as u64),
             repository: self,
-            writer_ids: descriptor.writer_ids,
+            descriptor,
         };
         Ok((image, shard))
     }
@@ -447,12 +437,12 @@ impl ExternalRepository {
 /// Where a repository has the objects of one [`ShardImage`].
 pub(super) struct RepositoryShard {
     repository: ExternalRepository,
-    writer_ids: BTreeMap<String, u64>,
+    descriptor: Arc<Descriptor>,
     bytes_per_second: u64,
 }
 
 impl RepositoryShard {
-    pub(super) fn get_store(&self) -> &Store {
+    pub(super) fn get_store(&self) -> &TimedStore {
         &self.repository.store
     }
 
@@ -460,25 +450,28 @@ impl RepositoryShard {
     pub(super) async fn copy_files(
         &self,
         image: &ShardImage,
-        target: &Store,
+        target: &TimedStore,
         key: ShardKey,
     ) -> Result<()> {
-        let directory = key.to_files_directory();
-        let copier = Copier {
+        let directory = &key.to_files_directory();
+        let copier = &Copier {
             runtime: &self.repository.runtime,
             source: self.get_store(),
             target,
-            existing_sizes: BTreeMap::from_iter(target.list_objects(&directory).await),
-            bytes_per_second: self.bytes_per_second,
-            next_read_time: Mutex::default(),
+            existing_sizes: BTreeMap::from_iter(target.list_objects(directory).await?),
+            source_rate: RateLimit::new(self.bytes_per_second),
+            target_rate: RateLimit::new(0),
+            memory_permits: &self.repository.resources.memory_permits,
+            progress: &CopyProgress::default(),
         };
-        let locate_file = |file: &FileReference| {
-            let file_key = get_file_key(image, file);
-            let writer_id = self.writer_ids.get(&file_key).copied().unwrap_or_default();
-            let from = get_file_directory(&file_key, writer_id);
-            (file.clone(), from, format!("{directory}/{}", file.name))
+        let copy_file = |file: FileReference| async move {
+            let file_key = get_file_key(image, &file);
+            let writer_id = self.descriptor.writer_ids.get(&file_key).copied();
+            let from = get_file_directory(&file_key, writer_id.unwrap_or_default());
+            (copier.copy_file(&file, &from, &format!("{directory}/{}", file.name))).await
         };
-        let files = Vec::from_iter(image.base.table.list_files().map(locate_file));
-        copier.copy_files(files).await
+        let files = Vec::from_iter(image.base.table.list_files().cloned());
+        let copies = stream::iter(files).map(copy_file);
+        (copies.buffer_unordered(CONCURRENT_FILES).try_collect()).await
     }
 }

@@ -3,31 +3,45 @@
 //! The first manifest names the files of a restore point. If history follows that point, or the files are in a
 //! repository, the manifest `is_restoring`: each owner continues from it, and the one that finishes clears the flag.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::{Executor, Pool, contain_panic};
-use freshdex_shard::{BatchTime, ShardWriter};
+use freshdex_shard::{BatchTime, Job, MergeGoal, ShardWriter};
 use freshdex_wal::{Store, Versioned};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::ReplicaStorage;
 use super::collection::FIRST_RESTORE_JOB_NUMBER;
 use super::dependents::read_retained_manifest;
-use super::files::{create_missing_error, verify_stored_file};
+use super::files::verify_stored_file;
 use super::history::{HistoryObject, find_history};
 use super::manifest::{Manifest, ManifestObject};
 use super::opening::LoadPurpose;
 use super::repository::RepositoryShard;
+use super::repository::timed_store::TimedStore;
+use super::{ReplicaStorage, list_unused_names};
 use crate::catalog::retention::RestoreSource;
 use crate::catalog::{ClusterState, ShardKey};
 use crate::commit::Payload;
+use crate::config::NodeConfig;
 use crate::flow::throttle::TransferLimit;
 use crate::replica::ReplicaHost;
+use crate::replica::disk_budget::SpacePurpose;
 
-const CONCURRENT_READS: usize = 4;
+const CONCURRENT_READS: usize = 2;
+/// The history objects that one replay has in memory.
+const READ_BUFFER_BYTES: u64 = 32 << 20;
+const MAX_CONCURRENT_REPLAYS: u64 = 16;
+/// A replay rewrites a file with this fraction of dead bytes, so its files stay within twice the live size.
+const MAX_DEAD_FRACTION: f64 = 0.5;
+
+/// Returns how many replays fit in half of the node's memory for unflushed writes.
+pub(in crate::replica) fn count_concurrent_replays(config: &NodeConfig) -> usize {
+    let replay_bytes = 2 * config.freeze_bytes + READ_BUFFER_BYTES;
+    (config.max_unflushed_bytes / 2 / replay_bytes).clamp(1, MAX_CONCURRENT_REPLAYS) as usize
+}
 
 /// The content of one shard at a timestamp.
 #[derive(Clone, Serialize, Deserialize)]
@@ -173,13 +187,14 @@ impl Restore {
         let source = host.read_restore_source(self.key).await?;
         let (image, repository) =
             source.ok_or_else(|| Error::unavailable("the shard's restore has ended"))?;
+        let cluster_store = host.create_timed_store(&host.transfer_store);
         if let Some(repository) = &repository {
-            (repository.copy_files(&image, &host.transfer_store, self.key)).await?;
+            (repository.copy_files(&image, &cluster_store, self.key)).await?;
         }
         let flushed_timestamp = self.committed.value.table.get_flushed_timestamp();
         if flushed_timestamp < image.timestamp {
             let store = repository.as_ref().map(RepositoryShard::get_store);
-            (self.replay_history(store.unwrap_or(&host.transfer_store), image)).await?;
+            (self.replay_history(store.unwrap_or(&cluster_store), image)).await?;
         }
         (self.commit_manifest(|manifest| manifest.is_restoring = false)).await?;
         Ok(self.committed)
@@ -198,8 +213,9 @@ impl Restore {
         Ok(())
     }
 
-    async fn replay_history(&mut self, store: &Store, image: ShardImage) -> Result<()> {
+    async fn replay_history(&mut self, store: &TimedStore, image: ShardImage) -> Result<()> {
         let (host, manifest) = (self.host.clone(), self.committed.value.clone());
+        let _permit = host.replay_permits.acquire().await;
         let time = BatchTime {
             commit_timestamp: manifest.table.get_flushed_timestamp(),
             steady_time: manifest.table.get_steady_time(),
@@ -207,62 +223,140 @@ impl Restore {
         let (object, purpose) = (self.object.clone(), LoadPurpose::Takeover);
         let (storage, writer) =
             ReplicaStorage::open(&host, self.key, object, manifest, purpose).await?;
-        let mut replay = Replay { writer, time };
+        let mut replay = Replay {
+            writer,
+            time,
+            batches: VecDeque::new(),
+        };
 
         let read_object = |object: HistoryObject| async move {
-            let content = store
-                .get_object(&object.path, object.size_bytes as usize)
-                .await;
-            let content = content.ok_or_else(|| create_missing_error(&object.path))?;
-            Ok::<_, Error>((object, content.value))
+            let content = store.read_object(&object.path, object.size_bytes).await?;
+            let decode = move || Ok((object.decode_batches(&content)?, object.path));
+            Ok::<_, Error>(decode)
         };
         let objects = stream::iter(image.history).map(read_object);
         let mut objects = objects.buffered(CONCURRENT_READS);
-        while let Some((object, content)) = objects.try_next().await? {
-            let apply = storage.allocation_account.track_job(move || {
-                let batches = object.decode_batches(&content)?;
-                contain_panic(|| replay.apply_batches(batches, image.timestamp)).map_err(
-                    |_| Error::internal(format!("replaying {} panicked", object.path)),
-                )??;
-                Ok::<_, Error>(replay)
-            });
-            replay = host.runtime.run_job(Pool::Flush, apply).await?;
-            let timestamp = replay.time.commit_timestamp;
-            (host.runtime).drop_in_background(storage.shard.release_snapshots_before(timestamp));
-            if storage.shard.get_statistics(timestamp).tiers.memtable_bytes
-                >= host.config.freeze_bytes
-            {
-                self.flush_memtables(&storage).await?;
+        while let Some(decode) = objects.try_next().await? {
+            let decoded: Result<_> = host.runtime.run_job(Pool::Flush, decode).await;
+            let (batches, path) = decoded?;
+            replay.batches = batches.into();
+            while !replay.batches.is_empty() {
+                let path = path.clone();
+                let apply = storage.allocation_account.track_job(move || {
+                    let is_frozen = contain_panic(|| replay.apply_batches(image.timestamp))
+                        .map_err(|_| Error::internal(format!("replaying {path} panicked")))??;
+                    Ok::<_, Error>((replay, is_frozen))
+                });
+                let is_frozen;
+                (replay, is_frozen) = host.runtime.run_job(Pool::Flush, apply).await?;
+                let timestamp = replay.time.commit_timestamp;
+                (host.runtime)
+                    .drop_in_background(storage.shard.release_snapshots_before(timestamp));
+                // A freeze resets the limit on amplification, so only a logged one keeps the results of the source.
+                let size_bytes = storage.shard.get_statistics(timestamp).tiers.memtable_bytes;
+                if is_frozen && size_bytes >= self.get_flush_bytes() {
+                    self.flush_memtables(&storage, timestamp).await?;
+                    self.merge_files(&storage, timestamp).await?;
+                }
             }
         }
+        let timestamp = Timestamp(image.timestamp.0 + 1);
         replay.writer.freeze_memtables(BatchTime {
-            commit_timestamp: Timestamp(image.timestamp.0 + 1),
+            commit_timestamp: timestamp,
             ..replay.time
         });
-        self.flush_memtables(&storage).await?;
+        self.flush_memtables(&storage, timestamp).await?;
         host.runtime.drop_in_background((replay, storage));
         Ok(())
     }
 
-    /// Flushes the memtables that are frozen, if any.
-    async fn flush_memtables(&mut self, storage: &Arc<ReplicaStorage>) -> Result<()> {
-        let host = self.host.clone();
+    /// Returns the size from which memtables are flushed at the next freeze.
+    fn get_flush_bytes(&self) -> u64 {
+        let (config, usage) = (&self.host.config, self.host.disk_budget.get_usage());
+        (config.freeze_bytes / 2)
+            .min(config.max_unflushed_bytes / 8)
+            .min(config.max_heap_bytes / 32)
+            .min(usage.get_output_limit().max_file_bytes / 2)
+    }
+
+    fn create_name_prefix(&self) -> String {
         // An earlier attempt in this epoch may still be uploading.
-        let job_number = host.runtime.generate_random() | FIRST_RESTORE_JOB_NUMBER;
-        let prefix = format!("{}-{job_number}-", self.committed.value.get_file_epoch());
-        let Some(job) = storage.shard.plan_flush(&prefix) else {
-            return Ok(());
-        };
-        let flush = storage.allocation_account.track_job(move || job.run());
-        let edit = host.runtime.run_job(Pool::Flush, flush).await?;
+        let job_number = self.host.runtime.generate_random() | FIRST_RESTORE_JOB_NUMBER;
+        format!("{}-{job_number}-", self.committed.value.get_file_epoch())
+    }
+
+    /// Flushes the memtables that are frozen, if any. The last batch is the freeze at `now`.
+    async fn flush_memtables(
+        &mut self,
+        storage: &Arc<ReplicaStorage>,
+        now: Timestamp,
+    ) -> Result<()> {
+        match storage.shard.plan_flush(&self.create_name_prefix()) {
+            Some(job) => self.run_job(storage, job, SpacePurpose::Flush, now).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Bounds the number of files and their dead bytes, which would otherwise follow the length of the history.
+    async fn merge_files(&mut self, storage: &Arc<ReplicaStorage>, now: Timestamp) -> Result<()> {
+        loop {
+            let usage = self.host.disk_budget.get_usage();
+            let min_dead_fraction = usage.find_min_dead_fraction().unwrap_or(MAX_DEAD_FRACTION);
+            let (prefix, limit) = (self.create_name_prefix(), usage.get_output_limit());
+            let goals = [
+                MergeGoal::DiskSpace { min_dead_fraction },
+                MergeGoal::Background { now },
+            ];
+            let plan_merge = |goal| storage.shard.plan_limited_merge(&prefix, goal, limit);
+            let Some(job) = goals.into_iter().find_map(plan_merge) else {
+                return Ok(());
+            };
+            self.run_job(storage, job, SpacePurpose::Merge, now).await?;
+        }
+    }
+
+    /// Commits and installs the output of `job`, and removes the files that it replaces from the cache.
+    async fn run_job(
+        &mut self,
+        storage: &Arc<ReplicaStorage>,
+        job: Job,
+        purpose: SpacePurpose,
+        now: Timestamp,
+    ) -> Result<()> {
+        let host = self.host.clone();
+        let reservation =
+            (host.disk_budget).reserve_space(purpose, job.get_estimate().output_bytes);
+        let files = storage.files.with_reservation(reservation);
+        let job = (job.with_store(files.cache.clone()))
+            .with_cluster_version(host.endpoint.state.load().get_cluster_version());
+        let job = storage.allocation_account.track_job(move || {
+            let inputs = job.get_inputs();
+            inputs.verify_files()?;
+            let edit = contain_panic(|| job.run())
+                .map_err(|_| Error::internal("a flush or merge of the restore panicked"));
+            inputs.verify_files().and(edit?)
+        });
+        let edit = host.runtime.run_job(Pool::Flush, job).await?;
+        if purpose == SpacePurpose::Merge && edit.get_required_flushed_timestamp() > now {
+            return Err(Error::internal(
+                "a merge of the restore depends on an unflushed batch",
+            ));
+        }
         let limit = TransferLimit::for_recovery(&host.transfer_throttle);
-        (storage.files.upload_files(edit.list_new_files(), &limit)).await?;
+        files.upload_files(edit.list_new_files(), &limit).await?;
         let table = self.committed.value.table.apply_edit(&edit)?;
         (self.commit_manifest(|manifest| manifest.table = table.clone())).await?;
         let shard = storage.shard.clone();
-        let install =
-            (storage.allocation_account).track_job(move || shard.install_manifest(&table));
-        host.runtime.run_job(Pool::Flush, install).await
+        let install = storage.allocation_account.track_job(move || {
+            shard.install_manifest(&table)?;
+            drop(shard.release_snapshots_before(now));
+            Ok::<_, Error>(())
+        });
+        host.runtime.run_job(Pool::Flush, install).await?;
+        let unused_names =
+            list_unused_names(files.cache.list_cached_files(), &self.committed.value);
+        files.remove_cached_files(unused_names).await;
+        Ok(())
     }
 }
 
@@ -270,22 +364,27 @@ struct Replay {
     writer: Box<ShardWriter>,
     /// Of the last applied batch.
     time: BatchTime,
+    /// The rest of the current history object.
+    batches: VecDeque<(BatchTime, Payload)>,
 }
 
 impl Replay {
-    /// Applies those of `batches` that are new and not above `end`.
-    fn apply_batches(&mut self, batches: Vec<(BatchTime, Payload)>, end: Timestamp) -> Result<()> {
-        for (time, payload) in batches {
+    /// Applies the batches that are new and not above `end`, up to the first freeze. Returns whether there was one.
+    fn apply_batches(&mut self, end: Timestamp) -> Result<bool> {
+        while let Some((time, payload)) = self.batches.pop_front() {
             if time.commit_timestamp <= self.time.commit_timestamp || time.commit_timestamp > end {
                 continue;
             }
+            self.time = time;
             match payload {
                 Payload::Operations(encoded) => drop(self.writer.apply_batch(time, &encoded)?),
                 Payload::Maintenance(step) => self.writer.apply_maintenance(time, step)?,
-                Payload::Freeze => self.writer.freeze_memtables(time),
+                Payload::Freeze => {
+                    self.writer.freeze_memtables(time);
+                    return Ok(true);
+                }
             }
-            self.time = time;
         }
-        Ok(())
+        Ok(false)
     }
 }

@@ -21,7 +21,10 @@ use tokio::time::{Instant, sleep};
 use crate::catalog_versions::find_coordinator;
 use crate::{SECOND, assert_seeds_pass};
 
-fn run_with_operator(seed_count: u64, scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync) {
+pub(super) fn run_with_operator(
+    seed_count: u64,
+    scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync,
+) {
     assert_seeds_pass(seed_count, |seed| {
         run_long_simulation(seed, async |random| {
             scenario(seed, Operator::start_synchronized_cluster(random).await?).await

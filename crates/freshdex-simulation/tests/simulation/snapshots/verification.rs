@@ -84,8 +84,8 @@ fn repository_deletes_only_its_own_objects() {
 }
 
 #[test]
-fn snapshot_copies_the_files_that_its_repository_has_lost_or_truncated() {
-    run_directed(3, TOPOLOGY, async |fixture| {
+fn snapshot_copies_the_files_that_its_repository_has_lost_or_altered() {
+    run_directed(4, TOPOLOGY, async |fixture| {
         let store = &fixture.workload.cluster.repository_store;
         let operator = Operator::create(&fixture.workload).await?;
         let original = operator.get_original_name();
@@ -96,6 +96,9 @@ fn snapshot_copies_the_files_that_its_repository_has_lost_or_truncated() {
                 (0, true) => drop(store.remove_object(&path)),
                 (1, true) => store.replace_object(&path, content.slice(1..)),
                 (2, _) if path.contains("/descriptor-") => drop(store.remove_object(&path)),
+                (3, true) => {
+                    store.replace_object(&path, content.iter().map(|byte| !byte).collect())
+                }
                 _ => {}
             }
         }

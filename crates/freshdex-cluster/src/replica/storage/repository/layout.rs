@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshdex_core::Result;
 use freshdex_shard::FileReference;
-use freshdex_wal::Store;
 
+use super::timed_store::TimedStore;
 use crate::replica::storage::restore::ShardImage;
 
 const SNAPSHOTS_DIRECTORY: &str = "snapshots";
@@ -65,17 +66,17 @@ fn classify_path(path: &str) -> (&str, bool) {
 }
 
 /// Returns the size of each object that a snapshot can have written.
-pub(super) async fn list_snapshot_objects(store: &Store) -> BTreeMap<String, u64> {
-    let objects = store.list_objects(SNAPSHOTS_DIRECTORY).await.into_iter();
-    objects.filter(|(path, _)| classify_path(path).1).collect()
+pub(super) async fn list_snapshot_objects(store: &TimedStore) -> Result<BTreeMap<String, u64>> {
+    let objects = store.list_objects(SNAPSHOTS_DIRECTORY).await?.into_iter();
+    Ok(objects.filter(|(path, _)| classify_path(path).1).collect())
 }
 
 /// Returns the paths that only a snapshot can have written.
 ///
 /// A cluster's store in `snapshots/<number>/` has some paths of this layout, so a directory with any other object is left
 /// out. An empty object does not count, because some stores and tools create one for each directory.
-pub(super) async fn list_owned_paths(store: &Store) -> Vec<String> {
-    let objects = store.list_objects(SNAPSHOTS_DIRECTORY).await;
+pub(super) async fn list_owned_paths(store: &TimedStore) -> Result<Vec<String>> {
+    let objects = store.list_objects(SNAPSHOTS_DIRECTORY).await?;
     let foreign_directories =
         BTreeSet::from_iter(objects.iter().filter_map(|(path, size_bytes)| {
             let (directory, has_layout) = classify_path(path);
@@ -86,7 +87,7 @@ pub(super) async fn list_owned_paths(store: &Store) -> Vec<String> {
         has_layout && !foreign_directories.contains(directory)
     };
     let paths = objects.iter().map(|(path, _)| path);
-    paths.filter(is_owned).cloned().collect()
+    Ok(paths.filter(is_owned).cloned().collect())
 }
 
 #[cfg(test)]

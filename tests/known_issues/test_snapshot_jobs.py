@@ -1,4 +1,4 @@
-"""Snapshots, restores and deletions of snapshots that never end."""
+"""Snapshots, restores and deletions of snapshots end, also if their repository fails."""
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +14,7 @@ from cluster_harness import (
     repeat_test,
     require_result,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -48,7 +48,6 @@ class SnapshotJobTest(ClusterTest):
         denial = encode_store_error(403, "AccessDenied")
         self.intercept_request = lambda method, _, forward_request: denial if method in methods else forward_request()
 
-    @expect_failure
     def test_snapshot_fails_if_the_repository_denies_puts(self) -> None:
         cluster = self.start_source()
         self.deny_methods("PUT")
@@ -60,14 +59,12 @@ class SnapshotJobTest(ClusterTest):
         poll_result(lambda: get_state() == "FAILED", FAILURE_TIMEOUT_SECONDS, 2)
         check_promise(get_state(), "FAILED")
 
-    @expect_failure
     def test_deletion_returns_if_the_repository_denies_deletions(self) -> None:
         cluster = self.start_source()
         cluster.create_snapshot()
         self.deny_methods("POST", "DELETE")
         check_promise(cluster.send_request("DELETE", SNAPSHOT_PATH).status != NO_RESPONSE, True)
 
-    @expect_failure
     def test_snapshot_whose_bucket_is_lost_releases_its_files(self) -> None:
         cluster, is_lost = self.start_source(), self.create_event()
 
@@ -88,7 +85,6 @@ class SnapshotJobTest(ClusterTest):
 
         check_promise(poll_result(release_files, FAILURE_TIMEOUT_SECONDS, 2), True)
 
-    @expect_failure
     @repeat_test
     def test_restore_and_deletion_of_its_snapshot_do_not_both_succeed(self) -> None:
         """The deletion runs while the restore waits for the store's response with the snapshot's descriptor."""
@@ -111,7 +107,6 @@ class SnapshotJobTest(ClusterTest):
         if restore.result().status == 200:
             check_promise(cluster.read_row_ids("copy", 45), set(range(100)))
 
-    @expect_failure
     def test_deletion_of_an_index_with_a_history_cancels_its_restore(self) -> None:
         cluster, is_copying = self.start_source(history_retention="35d"), self.create_event()
         cluster.create_snapshot()
@@ -128,7 +123,6 @@ class SnapshotJobTest(ClusterTest):
         cluster.fetch_json("DELETE", "/copy")
         check_promise(poll_result(lambda: cluster.send_request("DELETE", SNAPSHOT_PATH).status == 200, 45, 2), True)
 
-    @expect_failure
     @repeat_test
     def test_deleted_running_snapshot_leaves_no_file(self) -> None:
         """A PUT of the copy reaches the store after the deletion has returned."""

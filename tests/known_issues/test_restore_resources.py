@@ -1,10 +1,10 @@
-"""Restores of little data that exhaust a node's memory or its cache."""
+"""Restores of little data fit in a node's memory and its cache."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster_harness import Cluster, ClusterTest, format_current_time, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 ROW_IDS = range(250)
 ROW_BYTES = 32 * 1024
@@ -32,7 +32,6 @@ class RestoreResourceTest(ClusterTest):
     def start_restore(self, cluster: Cluster, time_text: str) -> None:
         cluster.send_request("POST", "/_freshdex/restore/shop/copy?wait_for_completion=false", {"time": time_text})
 
-    @expect_failure
     def test_restore_of_many_small_indexes_fits_in_the_memory_of_their_source(self) -> None:
         source, names = self.create_cluster(), [f"tenant-{number}" for number in range(150)]
         target = Cluster(source.store, name="target")
@@ -54,7 +53,6 @@ class RestoreResourceTest(ClusterTest):
         )
         check_promise((is_killed.is_set(), target.is_green()), (False, True))
 
-    @expect_failure
     def test_restore_to_a_time_stays_within_the_memory(self) -> None:
         cluster, time_text = self.write_history(12, 80)
         cluster.memory_mib = 256
@@ -64,7 +62,6 @@ class RestoreResourceTest(ClusterTest):
         poll_result(lambda: is_killed.is_set() or has_rows(cluster, "copy", ROW_IDS), RESTORE_TIMEOUT_SECONDS)
         check_promise((is_killed.is_set(), has_rows(cluster, "copy", ROW_IDS)), (False, True))
 
-    @expect_failure
     def test_restore_to_a_time_needs_no_cache_space_for_overwritten_rows(self) -> None:
         """The index has 4 MiB of files, and its history has 160 MiB."""
         self.require_mounts()
