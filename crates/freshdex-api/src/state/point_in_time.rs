@@ -38,7 +38,8 @@ pub(super) async fn search_point_in_time(
     let point = api
         .contexts
         .points_in_time
-        .use_context(id, extend_keep_alive)?;
+        .use_context(&*api.service, id, extend_keep_alive)
+        .await?;
     let parameters = Parameters::parse_query(url_query, Endpoint::Search, "/_search")?;
     let overrides = SearchOverrides {
         statistics: None,

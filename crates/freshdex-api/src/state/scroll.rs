@@ -269,7 +269,8 @@ pub(super) async fn read_scroll_page(
     let context = api
         .contexts
         .scrolls
-        .use_context(request.id.context_id, replace_keep_alive)?;
+        .use_context(&*api.service, request.id.context_id, replace_keep_alive)
+        .await?;
     let mut context = context.lock().await;
     match origin {
         Some(origin) => context.move_once(request.id, origin)?,

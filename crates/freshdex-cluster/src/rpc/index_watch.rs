@@ -1,6 +1,6 @@
 //! Tells the holders of snapshots that their index was closed or deleted, also if it has been opened again.
 //!
-//! Such a change is acknowledged only once every member has adopted its state, so a read needs no confirmation.
+//! A node that was cut off may have missed such a change, so a read first confirms that the node has the current catalog.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
