@@ -56,7 +56,8 @@ impl Reclamation {
             return None;
         }
         let mut fold_through = signals.fold_through;
-        let is_forced = !writer.is_folded_through(fold_through);
+        let is_forced = !writer.is_folded_through(fold_through)
+            || (signals.folded_through < fold_through && writer.is_removing_retired_values());
         if !is_forced && applied_through >= fold_through {
             signals.folded_through = fold_through;
         }

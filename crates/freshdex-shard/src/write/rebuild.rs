@@ -39,6 +39,12 @@ impl ShardWriter {
         self.context.directory.layout.rebuild.is_running && self.needs_repair()
     }
 
+    /// Returns whether the repair pass has yet to remove the values of retired fields, which a patch does not replace.
+    pub fn is_removing_retired_values(&self) -> bool {
+        let rebuild = &self.context.directory.layout.rebuild;
+        !rebuild.is_running && !rebuild.retired_fields.is_empty() && self.needs_repair()
+    }
+
     fn reports_progress(&self) -> bool {
         let rebuild = &self.context.directory.layout.rebuild;
         rebuild.is_running || rebuild.is_last_completed
