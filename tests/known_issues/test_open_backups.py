@@ -91,12 +91,10 @@ class ExportTest(ClusterTest):
             result.stderr if result.returncode else cluster.fetch_json("GET", "/copy/_doc/1")["_source"], source
         )
 
-    @expect_failure
     def test_import_respects_the_limit_of_nested_fields(self) -> None:
         mappings = {"properties": {f"field_{number}": NESTED for number in range(51)}}
         self.check_round_trip({"mapping.nested_fields.limit": 100}, mappings, {"field_1": [{"stock": 1}]})
 
-    @expect_failure
     def test_import_with_ignore_malformed_keeps_the_source(self) -> None:
         self.check_round_trip(
             {"mapping.ignore_malformed": True},
@@ -105,7 +103,6 @@ class ExportTest(ClusterTest):
             {"properties": {"size": {"properties": {"width": LONG}}}},
         )
 
-    @expect_failure
     def test_exported_column_has_every_nested_child(self) -> None:
         cluster = self.start_cluster()
         cluster.create_index("shop", 1, {"properties": {"variants": NESTED}})

@@ -64,8 +64,10 @@ class YearNumberTest(ClusterTest):
         cluster.wait_until_green()
         require_result(lambda: cluster.fetch_json("GET", "/_freshdex/shards")["cluster_version"] >= 5, "version 5")
         check_promise(count_matches(), [1, 1, 0])
+        body = {"query": {"term": {"day": "2020-01-01"}}}
+        require_result(lambda: cluster.fetch_json("POST", "/shop/_count", body)["count"], "the repair of the row")
+        self.assertEqual(cluster.fetch_json("POST", "/shop/_count", {"query": {"term": {"day": 2020}}})["count"], 1)
 
-    @expect_failure
     def test_year_number_still_matches_its_row_after_the_upgrade(self) -> None:
         self.check_search_after_upgrade(2020)
 
@@ -108,15 +110,12 @@ class UpgradeGuardTest(ClusterTest):
     def test_trim_keeps_half_of_a_surrogate_pair(self) -> None:
         self.check_result("$.r = $.title.trim()", "Sale \ud83d")
 
-    @expect_failure
     def test_stream_follows_a_change_by_an_argument(self) -> None:
         self.check_result("$.r = $.list.stream().skip($.list.remove(1)).collect(Collectors.toList())", [2])
 
-    @expect_failure
     def test_loop_over_params_follows_a_change_through_the_source(self) -> None:
         self.check_result("$.m = params.sizes; for (v in params.sizes.values()) { $.m.b = 5; $.r = v }", 5)
 
-    @expect_failure
     def test_array_from_an_earlier_iteration_is_no_list(self) -> None:
         script = "def x = null; for (int i = 0; i < 2; i++) { $.r = x instanceof List; x = 'a,b'.splitOnToken(',') }"
         self.check_result(script, False)
