@@ -84,7 +84,7 @@ impl JsonBuffer {
     pub fn check_budget(&self) -> Result<()> {
         match (&self.refusal, &self.budget) {
             (Some(error), _) => Err(error.clone()),
-            (None, Some(budget)) => budget.check_deadline(),
+            (None, Some(budget)) => budget.check_limits(),
             (None, None) => Ok(()),
         }
     }

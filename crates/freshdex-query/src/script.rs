@@ -20,6 +20,7 @@ use crate::vector_scan::visit_row_vectors;
 
 /// Estimated cost of one row in a batch. The script reports its actual work.
 pub(crate) const SCRIPT_ROW_NANOS: u64 = 20;
+const VALUE_NANOS: u64 = 5;
 const RUN_NANOS: u64 = 200;
 /// More rows do not amortize the interpreter further, and their columns leave the L1 cache.
 const MAX_BATCH_ROW_COUNT: usize = 1024;
@@ -111,7 +112,12 @@ impl<'a> RowScript<'a> {
     ) -> Result<()> {
         self.visit_results(row_ids, inputs, |index, output| {
             for value in output.list_values() {
-                if let Err(error) = visit(index, value?) {
+                // A run can return a list of any length at no cost.
+                let (value, budget) = (value?, self.context.budget);
+                if let Err(error) = budget
+                    .charge_work(VALUE_NANOS)
+                    .and_then(|()| visit(index, value))
+                {
                     return Ok(Err(error));
                 }
             }

@@ -535,7 +535,11 @@ impl<'a> Heap<'a> {
         if matches!(value, Value::String(_) | Value::Date(_))
             || matches!(&*text, "NaN" | "Infinity" | "-Infinity")
         {
+            let unescaped_end = output.len() + text.len() + 2;
             self.write_text(output, &text);
+            if self.has_version_5() {
+                self.count_work(output.len().saturating_sub(unescaped_end))?;
+            }
         } else {
             output.extend_from_slice(text.as_bytes());
         }

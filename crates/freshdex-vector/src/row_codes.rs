@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use freshdex_core::bitmap::iterate_word;
 use freshdex_core::integrity::run_repeatable_read;
 use freshdex_core::{Result, RowId};
+use freshdex_flow::has_spare_heap;
 
 use crate::VectorSegment;
 use crate::kernels::{define_kernel, prefetch_slice};
@@ -207,6 +208,7 @@ impl LazyRowCodes {
         let lost_nanos =
             self.lost_nanos.fetch_add(saved_nanos.into(), Relaxed) + u64::from(saved_nanos);
         if lost_nanos < word_count * BUILD_NANOS_PER_WORD / BUILD_COST_DIVISOR
+            || !has_spare_heap(word_count * size_of::<u32>() as u64)
             || self.is_building.swap(true, Relaxed)
         {
             return Ok(false);

@@ -88,6 +88,7 @@ pub(super) fn compute_script_fields<'f>(
     };
     let mut results = Vec::with_capacity(fields.len());
     for field in fields {
+        output.check_budget()?;
         ScriptRunner::new(field.script.clone()).run_on_rows(&hit, &[0], &[], |_, result| {
             let mut json = Vec::new();
             match result

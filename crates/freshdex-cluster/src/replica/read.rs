@@ -44,6 +44,8 @@ struct ReadMemory {
     quota: MemoryQuota,
     /// The sum over the threads that work on the read.
     size_bytes: u64,
+    /// An error has stopped the read as its deadline would.
+    heap_result: Result<()>,
 }
 
 impl ReplicaHost {
@@ -100,6 +102,7 @@ impl ReplicaHost {
             memory: Mutex::new(ReadMemory {
                 quota: MemoryQuota::new(&self.search_memory),
                 size_bytes: 0,
+                heap_result: Ok(()),
             }),
         };
         let options = pinned.create_options();

@@ -7,9 +7,10 @@
 
 mod trie;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use freshdex_core::integrity::run_verified_read;
 use freshdex_core::{Error, Result};
@@ -31,6 +32,8 @@ const STEP_WORK: usize = 2 * STEP_TRANSITION_COUNT;
 const MAX_GROWTH_FACTOR: usize = 2;
 
 static NEXT_GENERATION: AtomicU64 = AtomicU64::new(0);
+/// The links that have a vocabulary.
+static LINKS: Mutex<Vec<Weak<LinkState>>> = Mutex::new(Vec::new());
 
 pub struct Vocabulary {
     /// Among the vocabularies of a field's sources, searches agree on the one with the highest.
@@ -39,8 +42,32 @@ pub struct Vocabulary {
 }
 
 /// The vocabulary of a source, and the number of the source's first terms that it has.
+type LinkState = Mutex<Option<(Arc<Vocabulary>, usize)>>;
+
 #[derive(Default)]
-pub struct VocabularyLink(Mutex<Option<(Arc<Vocabulary>, usize)>>);
+pub struct VocabularyLink(Arc<LinkState>);
+
+impl TextSource {
+    /// Frees all vocabularies of the process if they have over `min_size_bytes` together. Later searches build them again.
+    pub fn release_vocabularies(min_size_bytes: usize) {
+        let links = Vec::from_iter(LINKS.lock().iter().filter_map(Weak::upgrade));
+        let vocabularies = (links.iter()).filter_map(|link| Some(link.lock().as_ref()?.0.clone()));
+        let sizes = BTreeMap::from_iter(vocabularies.map(|vocabulary| {
+            (
+                vocabulary.generation,
+                vocabulary.trie.read().get_size_bytes(),
+            )
+        }));
+        if sizes.values().sum::<usize>() > min_size_bytes {
+            let links = std::mem::take(&mut *LINKS.lock());
+            for link in links.iter().filter_map(Weak::upgrade) {
+                let state = link.lock().take();
+                // Freeing a trie is slow, so the lock is released first.
+                drop(state);
+            }
+        }
+    }
+}
 
 impl VocabularyLink {
     fn get_vocabulary(&self) -> Option<Arc<Vocabulary>> {
@@ -55,7 +82,15 @@ impl VocabularyLink {
                 return *count;
             }
             Some((linked, _)) if linked.generation > vocabulary.generation => {}
-            link => *link = Some((vocabulary.clone(), term_count)),
+            link => {
+                if link.replace((vocabulary.clone(), term_count)).is_none() {
+                    let mut links = LINKS.lock();
+                    if links.len() == links.capacity() {
+                        links.retain(|link| link.strong_count() > 0);
+                    }
+                    links.push(Arc::downgrade(&self.0));
+                }
+            }
         }
         term_count
     }

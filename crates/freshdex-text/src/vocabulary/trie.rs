@@ -72,6 +72,10 @@ impl Trie {
         self.term_count
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&self.edges[..]) + self.text.len()
+    }
+
     /// Has no effect if the trie has `term`. Returns `None` if `term` exceeds 64 KiB or the trie its 32-bit offsets.
     pub fn insert_term(&mut self, term: &[u8]) -> Option<()> {
         let mut parent_index = 0;

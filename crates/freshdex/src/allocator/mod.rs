@@ -14,6 +14,7 @@ use std::ffi::c_long;
 use std::time::Duration;
 use std::{io, thread};
 
+use freshdex_flow::count_allocated_bytes;
 use freshdex_runtime::get_process_cpu_time;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
 
@@ -84,8 +85,7 @@ fn read_heap_bytes() -> u64 {
 }
 
 fn wait_for_purge(interval: Duration) {
-    let count_unused_bytes =
-        |heap_bytes: u64| heap_bytes.saturating_sub(thread_cache::count_allocated_bytes());
+    let count_unused_bytes = |heap_bytes: u64| heap_bytes.saturating_sub(count_allocated_bytes());
     let mut min_unused_bytes = count_unused_bytes(read_heap_bytes());
     for interval_count in 1.. {
         let start_cpu_time = get_process_cpu_time();
@@ -220,9 +220,9 @@ mod tests {
     #[ignore = "runs as a child process"]
     fn print_allocated_mib() {
         let block = black_box(vec![1u8; 128 << 20]);
-        let allocated_mib = thread_cache::count_allocated_bytes() >> 20;
+        let allocated_mib = count_allocated_bytes() >> 20;
         thread::spawn(|| drop(block)).join().unwrap();
-        let remaining_mib = thread_cache::count_allocated_bytes() >> 20;
+        let remaining_mib = count_allocated_bytes() >> 20;
         println!(
             "allocated={} remaining={};",
             allocated_mib / 16 * 16,

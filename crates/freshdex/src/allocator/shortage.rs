@@ -5,14 +5,20 @@ use std::{io, thread};
 
 use freshdex_cluster::SHORT_MEMORY_FRACTION;
 use freshdex_core::index_cache::INDEX_CACHE;
+use freshdex_flow::{count_allocated_bytes, set_heap_limit};
+use freshdex_text::TextSource;
 
-use super::{purge_freed_memory, read_heap_bytes, thread_cache};
+use super::{purge_freed_memory, read_heap_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The index cache keeps its limit divided by this, because searches that find no index cost far more.
 const MIN_CACHE_DIVISOR: u64 = 4;
 /// A purge is due once the memory divided by this has become unused.
 const MIN_PURGE_DIVISOR: u64 = 64;
+/// Tries that take less than the memory divided by this are kept, because building them again would cost more.
+const MIN_VOCABULARY_DIVISOR: u64 = 16;
+/// No read takes the heap beyond this fraction of the memory.
+const MAX_READ_FRACTION: f64 = 0.9;
 
 /// Returns the limit of the index cache that keeps the heap within `target_bytes`, if the rest of it allows that.
 fn compute_cache_limit(other_bytes: u64, target_bytes: u64, max_cache_bytes: u64) -> u64 {
@@ -26,9 +32,10 @@ pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Re
         // What the last purge could not release.
         let mut min_unused_bytes = 0;
         loop {
+            let limit_bytes = (memory_bytes as f64 * MAX_READ_FRACTION) as u64;
+            set_heap_limit(limit_bytes.saturating_sub(min_unused_bytes));
             thread::sleep(CHECK_INTERVAL);
-            let (heap_bytes, allocated_bytes) =
-                (read_heap_bytes(), thread_cache::count_allocated_bytes());
+            let (heap_bytes, allocated_bytes) = (read_heap_bytes(), count_allocated_bytes());
             let unused_bytes = heap_bytes.saturating_sub(allocated_bytes);
             min_unused_bytes = unused_bytes.min(min_unused_bytes);
             let other_bytes =
@@ -38,12 +45,14 @@ pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Re
                 target_bytes,
                 max_cache_bytes,
             ));
+            if other_bytes > target_bytes {
+                TextSource::release_vocabularies((memory_bytes / MIN_VOCABULARY_DIVISOR) as usize);
+            }
             if heap_bytes > target_bytes
                 && unused_bytes - min_unused_bytes > memory_bytes / MIN_PURGE_DIVISOR
             {
                 purge_freed_memory();
-                min_unused_bytes =
-                    read_heap_bytes().saturating_sub(thread_cache::count_allocated_bytes());
+                min_unused_bytes = read_heap_bytes().saturating_sub(count_allocated_bytes());
             }
         }
     };

@@ -8,8 +8,8 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
+use freshdex_flow::record_heap_change;
 use freshdex_runtime::{record_allocation, record_allocation_failure};
 use mimalloc::MiMalloc;
 
@@ -23,13 +23,7 @@ const MAX_STACK_BYTES: usize = 16 << 10;
 const MAX_BLOCK_COUNT: usize = 31;
 const CLASS_COUNT: usize = SizeClass::new(MAX_BLOCK_BYTES, true).index + 1;
 
-/// A thread updates [`ALLOCATED_BYTES`] in steps of this size, so that threads rarely contend for it.
-const REPORT_STEP_BYTES: u64 = 256 << 10;
-
-static ALLOCATED_BYTES: AtomicI64 = AtomicI64::new(0);
-
 thread_local! {
-    static UNREPORTED_BYTES: Cell<i64> = const { Cell::new(0) };
     static STACKS: [BlockStack; CLASS_COUNT] = const { [const { BlockStack::new() }; CLASS_COUNT] };
 }
 
@@ -128,20 +122,11 @@ fn get_block_layout(layout: Layout) -> Layout {
     SizeClass::from_layout(layout).map_or(layout, SizeClass::get_layout)
 }
 
-/// Returns about the size of the blocks that mimalloc has handed out.
-pub(super) fn count_allocated_bytes() -> u64 {
-    ALLOCATED_BYTES.load(Relaxed).max(0) as u64
-}
-
 /// Counts bytes of mimalloc toward the process and the thread's job. The stacks are too small to matter for that.
 #[inline(always)]
 fn add_allocated_bytes(size_bytes: i64) {
     record_allocation(size_bytes);
-    let mut unreported_bytes = UNREPORTED_BYTES.get().wrapping_add(size_bytes);
-    if unreported_bytes.unsigned_abs() >= REPORT_STEP_BYTES {
-        ALLOCATED_BYTES.fetch_add(std::mem::take(&mut unreported_bytes), Relaxed);
-    }
-    UNREPORTED_BYTES.set(unreported_bytes);
+    record_heap_change(size_bytes);
 }
 
 #[inline(always)]

@@ -9,6 +9,7 @@ use foldhash::quality::FixedState;
 use freshdex_core::integrity::{VerificationMode, run_repeatable_read, suspend_verification};
 use freshdex_core::search::SearchRequest;
 use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_flow::AllocationMeter;
 use freshdex_query::{
     Budget, QueryClass, SharedWork, classify_request, hash_request_shape, selects_vectors,
 };
@@ -113,6 +114,7 @@ impl PinnedRead {
             metrics.add_count(Counter::QueriesDeprioritized, 1);
         }
         self.verify_snapshots()?;
+        self.memory.lock().heap_result.clone()?;
         Ok(self.finish_reply(result.map_err(Error::internal)??))
     }
 
@@ -146,8 +148,15 @@ impl PinnedRead {
         control: &QueryControl<'_>,
         work: impl FnOnce(&Budget<'_>) -> T,
     ) -> T {
-        let is_exceeded =
-            || control.is_slice_over() && !suspend_verification(|| control.yield_slot());
+        let meter = AllocationMeter::start_meter();
+        let is_exceeded = || {
+            if let Err(error) = meter.check_heap() {
+                self.memory.lock().heap_result = Err(error);
+                return true;
+            }
+            control.is_slice_over()
+                && !meter.exclude_allocations(|| suspend_verification(|| control.yield_slot()))
+        };
         let thread_bytes = Cell::new(0);
         let reserve_memory = |size_bytes| {
             let mut memory = self.memory.lock();
