@@ -248,7 +248,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
 - [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
-- [After an upgrade, a returned segment at a split parent's seal marker is deleted (open)](new-ancestor-end-overrides-marker.md)
+- [After an upgrade, a returned segment at a split parent's seal marker is deleted](new-ancestor-end-overrides-marker.md)
 - [The first takeover after an upgrade lists each ancestor's log while writes wait (open)](new-ancestor-lists-delay-takeover.md)
 - [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
 - [Balancing left shards on a node that could not write to their index](new-balancing-to-unwritable-node.md)
@@ -264,11 +264,11 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An update by query mapped text as a date](new-by-query-date-decides.md)
 - [A change by query ignored the order of `sort: _doc`](new-by-query-doc-order.md)
 - [A scripted `_update_by_query` erased an old dotted key](new-by-query-erases-dotted-key.md)
-- [An update by query ignores an empty object for a dotted key of an unmapped object (open)](new-by-query-ignores-empty-object.md)
+- [An update by query ignores an empty object for a dotted key of an unmapped object](new-by-query-ignores-empty-object.md)
 - [A scripted `_update_by_query` mishandled rows with unmapped dotted keys](new-by-query-second-run.md)
 - [A change by query took `size` for `max_docs`](new-by-query-size-is-limit.md)
 - [An update by query silently left a member unmapped](new-by-query-skips-whole-member.md)
-- [The search for lost dotted keys exceeds a script's work limit (open)](new-cancelled-key-exceeds-work-limit.md)
+- [The search for lost dotted keys exceeds a script's work limit](new-cancelled-key-exceeds-work-limit.md)
 - [A write with a new field waited for a whole store outage](new-catalog-change-without-timeout.md)
 - [Changes of aliases or fields starved a change of settings](new-catalog-changes-starve-settings.md)
 - [Copies of a large catalog saturated the coordinator's links](new-catalog-resends.md)
@@ -298,7 +298,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A dotted assignment got 400 beside a large list of `params`, or below `[]`](new-dotted-key-refusals.md)
 - [A patch with a dotted key erased an array of objects](new-dotted-patch-erases-array.md)
 - [A dotted key read an object that the script had replaced](new-dotted-read-of-replaced-object.md)
-- [During an upgrade, a valid script on a dotted key gets 409 (open)](new-dotted-script-refused-during-upgrade.md)
+- [During an upgrade, a valid script on a dotted key gets 409](new-dotted-script-refused-during-upgrade.md)
 - [A drain fails writes while all PUTs take seconds (open)](new-drain-on-slow-store-fails-writes.md)
 - [A drain handed a shard to a node that could not write to its index](new-drain-target-cannot-write-index.md)
 - [A drain timeout beside a slow node stops the searches of all indexes (open)](new-drain-timeout-stops-searches.md)
@@ -358,7 +358,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
 - [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
-- [A script gets 400 if it stores a merged map in a mapped object and a new one (open)](new-merged-map-in-new-object-refused.md)
+- [A script gets 400 if it stores a merged map in a mapped object and a new one](new-merged-map-in-new-object-refused.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [A brief absence of a manifest and one WAL segment needs an operator (open)](new-missing-manifest-and-segment-need-repair.md)
 - [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
@@ -370,18 +370,18 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Two new `copy_to` targets blocked a bulk under a dd3df4c coordinator](new-old-coordinator-blocks-bulk.md)
 - [The first reads on an outdated cluster state missed the last writes](new-older-state-hides-last-writes.md)
 - [A request that opened a scroll got 404 when another node was killed](new-opening-scroll-gets-404.md)
-- [A seal at an outdated marker hides the loss of a replayed segment (open)](new-outdated-marker-truncates-log.md)
+- [A seal at an outdated marker hides the loss of a replayed segment](new-outdated-marker-truncates-log.md)
 - [A former owner acknowledged a segment that had overwritten its seal](new-overwritten-seal-acknowledges-write.md)
 - [A slow bulk got 503 if its shard changed its owner](new-owner-change-unstages.md)
 - [Searches fail in a partial partition, with green health](new-partial-partition-fails-searches.md)
-- [A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)](new-patch-alters-half-surrogate.md)
+- [A patch turned `"\ud83d"` in another member of its object into U+FFFD](new-patch-alters-half-surrogate.md)
 - [A pattern skipped the multi-field of a stored-only field](new-pattern-skips-multi-field.md)
 - [A script stored a value that had changed after its verification](new-payload-changes-after-verification.md)
 - [Pages of a point in time repeated rows with a decay from `now`](new-pit-pages-with-now.md)
 - [Each point-in-time search across nodes verified whole uncopied indexes](new-pit-search-verifies-indexes.md)
 - [An interrupted takeover discarded the cache's proof of a lost log end](new-position-proof-used-once.md)
 - [A drain's probe left a new index red](new-probe-before-manifest.md)
-- [`putAll` drops a dotted key of an object with `dynamic: false` (open)](new-put-all-drops-key-of-declared-object.md)
+- [`putAll` drops a dotted key of an object with `dynamic: false`](new-put-all-drops-key-of-declared-object.md)
 - [`putAll` lost the value of a dotted key](new-put-all-loses-dotted-key.md)
 - [Failing PUTs are detected late after a store stall](new-put-failure-after-store-stall.md)
 - [Small differences from OpenSearch in query options, one of which deleted every row](new-query-option-differences.md)
@@ -392,7 +392,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [During an upgrade, an upsert that got 409 for a remembered delete mapped its field (partly open)](new-refused-upsert-maps-field-during-upgrade.md)
 - [A running search read altered bytes after a file's copy was released](new-released-copy-is-unverified.md)
 - [Small differences from OpenSearch](new-remaining-small-differences.md)
-- [A removed dotted key reads the row's other spelling (open)](new-removed-stored-key-reads-nested.md)
+- [A removed dotted key reads the row's other spelling](new-removed-stored-key-reads-nested.md)
 - [A repair restored only one shard's part of a batch](new-repair-tears-batch.md)
 - [The repair of a missing object could upload altered bytes](new-repair-uploads-altered-file.md)
 - [A takeover stopped waiting for the repair of a running owner's log](new-repair-wait-ends-early.md)
@@ -402,8 +402,8 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restarted node counted twice toward the cluster size](new-restarted-node-counted-twice.md)
 - [A log that was lost with its manifest was sealed during its repair](new-restore-order-with-lost-manifest.md)
 - [A scripted `_update_by_query` did not map the stored values of a restored index](new-restored-values-stay-unmapped.md)
-- [A script reads a dotted default and deletes the row if its map ends in a new object (open)](new-retained-default-deletes-row.md)
-- [A dotted default replaces the stored value if its map ends in an unmapped object (open)](new-retained-default-replaces-value.md)
+- [A script reads a dotted default and deletes the row if its map ends in a new object](new-retained-default-deletes-row.md)
+- [A dotted default replaces the stored value if its map ends in an unmapped object](new-retained-default-replaces-value.md)
 - [A pause of 2.5 s used up all retries of the official clients, and ended pgsync](new-retries-fail-after-pause.md)
 - [After a rolling upgrade, a returned segment undid an acknowledged write](new-returned-segment-undoes-create.md)
 - [A returning node with many shards stalled their owners](new-returning-standby-stalls-owners.md)
@@ -428,23 +428,23 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [During an upgrade, a first scroll id skips a page after a pause](new-scroll-pause-during-upgrade.md)
 - [A first scroll request that was repeated during a pause skipped a page](new-scroll-retry-after-pause.md)
 - [A WAL segment that could not be stored blocked its index forever](new-segment-retried-forever.md)
-- [A segment that returns just after its seal is only logged (open)](new-segment-returns-just-after-seal.md)
+- [A segment that returns just after its seal is only logged](new-segment-returns-just-after-seal.md)
 - [A change of settings was applied twice, and undid a later one](new-settings-applied-twice.md)
 - [Packet loss on all paths made the coordinator unhealthy](new-shared-loss-slows-pings.md)
 - [An index was not quarantined if the enforced memory limit exceeded `--memory-mib`](new-shared-machine-crash-loop.md)
 - [Equally slow disks made a standby unhealthy](new-shared-slow-disks.md)
-- [Equally slow downloads stop writes if every node is a standby (open)](new-shared-slow-downloads-stop-writes.md)
-- [Equally slow downloads made a standby unhealthy (open)](new-shared-slow-downloads.md)
-- [A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)](new-shared-slow-index-puts.md)
-- [A store that delays only WAL PUTs makes the only owner unhealthy (open)](new-shared-slow-wal-puts.md)
+- [Equally slow downloads stop writes if every node is a standby](new-shared-slow-downloads-stop-writes.md)
+- [Equally slow downloads made a standby unhealthy](new-shared-slow-downloads.md)
+- [A shard alternates between nodes while PUTs below `indexes/` are slow for all](new-shared-slow-index-puts.md)
+- [A store that delays only WAL PUTs makes the only owner unhealthy](new-shared-slow-wal-puts.md)
 - [A store that is equally slow for all nodes replaces owners](new-shared-slowness-replaces-owners.md)
 - [A template with `date_nanos` or an `ip` multi-field is refused (unsupported)](new-shipper-template-refused.md)
 - [A node that had missed an index's deletion in a short pause answered a write with 504](new-short-pause-misses-deletion.md)
 - [Seeds with large writes exceeded the simulator's memory limit](new-simulator-retains-large-writes.md)
-- [During an upgrade, a coordinator's drain on a slow store stops requests (open)](new-slow-election-after-drain.md)
-- [A store that was slow for both nodes made a drain stop writes (open in part)](new-slow-store-blocks-drain.md)
+- [During an upgrade, a coordinator's drain on a slow store stops requests](new-slow-election-after-drain.md)
+- [A store that was slow for both nodes made a drain stop writes](new-slow-store-blocks-drain.md)
 - [A new coordinator never replaced an owner that could not write to its index](new-slow-successor-never-replaced.md)
-- [A takeover whose requests each take 1 s is not interrupted (open)](new-slow-takeover-not-interrupted.md)
+- [A takeover whose requests each take 1 s is not interrupted](new-slow-takeover-not-interrupted.md)
 - [Uploads that are slow for all nodes, but not for the probe, replace owners](new-slow-upload-periods.md)
 - [Other clients' new fields starve a small bulk](new-small-bulk-starved-by-new-fields.md)
 - [Small differences in limits, aliases and options](new-small-limit-differences.md)
@@ -460,9 +460,9 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [After an upgrade, a segment that returned to a split parent's log was deleted](new-split-parent-segment-deleted.md)
 - [Two simulations of splits depended on their schedule](new-split-simulations-depend-on-their-schedule.md)
 - [A wide split of an index with long texts stalled writes, or did not end](new-split-stalls-with-long-texts.md)
-- [A split failed writes beside an owner that could not upload table files (open during an upgrade)](new-split-waits-for-stalled-uploads.md)
+- [A split failed writes beside an owner that could not upload table files](new-split-waits-for-stalled-uploads.md)
 - [Each restart of all nodes made the next one slower](new-stale-registrations.md)
-- [During an upgrade, a stale upsert gets the wrong error type (open)](new-stale-upsert-error-type-during-upgrade.md)
+- [During an upgrade, a stale upsert gets the wrong error type](new-stale-upsert-error-type-during-upgrade.md)
 - [The unanswered requests of one index used up the hedges of all](new-stalled-index-starves-hedges.md)
 - [A stall of only the lease's key stops all searches (open)](new-stalled-lease-key.md)
 - [A standby kept batches that the sealed log lacked](new-standby-keeps-sealed-batches.md)
@@ -470,7 +470,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A node that started during a store outage accepted connections and answered none](new-starting-node-hangs.md)
 - [`_stats` counted rows twice at the switch of a split](new-stats-overcount-in-split.md)
 - [`_stats` reported a partial count as complete after a restart](new-stats-zero-after-restart.md)
-- [A store with many slow PUTs hid one node's PUT fault (open)](new-store-tail-hides-slow-node.md)
+- [A store with many slow PUTs hid one node's PUT fault](new-store-tail-hides-slow-node.md)
 - [Nodes refused a store that had stopped sending request ids](new-store-without-request-ids.md)
 - [Some searches ignored a field that a template had disabled (open for two kinds of search and one of change)](new-stored-only-fields.md)
 - [A new coordinator never replaced an owner without the store](new-storeless-owner-never-replaced.md)
@@ -499,8 +499,8 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An update that adds a field got 429 at each attempt](new-update-refused-forever.md)
 - [After an alias swap, the row of the former index decided an update's new fields](new-update-reuses-row-of-other-index.md)
 - [Updates erased or missed a dotted key that precedes its mapping](new-updates-of-old-dotted-keys.md)
-- [During an upgrade, a drain to a node that cannot read the store stops writes (open)](new-upgrade-drain-to-unreadable-target.md)
-- [A segment that returned after an upgrade was deleted without a report (open in part)](new-upgrade-drops-epoch-ends.md)
+- [During an upgrade, a drain to a node that cannot read the store stops writes](new-upgrade-drain-to-unreadable-target.md)
+- [A segment that returned after an upgrade was deleted without a report](new-upgrade-drops-epoch-ends.md)
 - [During an upgrade, a gateway that could not read the store took no writes](new-upgrade-gateway-without-store.md)
 - [A shard that was lost before the upgrade from 0.1.0 opened empty](new-upgrade-opens-lost-shard.md)
 - [After the upgrade, a strict object without fields refused writes that 0.1.0 took](new-upgrade-strict-object.md)
@@ -508,7 +508,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An upgraded standby exceeded its memory during an upgrade](new-upgraded-standby-exceeds-memory.md)
 - [A slow large bulk gave the bulks of another index 429](new-upload-refuses-other-index.md)
 - [Large bulks of many indexes all finished last on a slow link](new-uploads-of-many-indexes-starve.md)
-- [During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)](new-valid-upsert-after-replay-during-upgrade.md)
+- [During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row](new-valid-upsert-after-replay-during-upgrade.md)
 - [An update that got 409 mapped a field after a versioned patch without a change](new-versioned-noop-maps-field.md)
 - [The model test accepted words of a newer schema](new-weaker-text-index-check.md)
 - [A restart's memory grew with the square of an index's shard count](new-wide-restart-exceeds-memory.md)

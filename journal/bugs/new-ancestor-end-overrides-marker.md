@@ -1,4 +1,6 @@
-# After an upgrade, a returned segment at a split parent's seal marker is deleted (open)
+# After an upgrade, a returned segment at a split parent's seal marker is deleted
+
+**Closed in 0.3.0** by 54f6e1fb ("Name every segment behind a seal in health"), which ended its expected failure. The text below is from before that.
 
 **Found by** the markers audit. An upgraded owner marked a seal and split the index. A `dd3df4c` node claimed the children, the lost segment was put back, and the next upgraded owner deleted it with green health.
 

@@ -1,4 +1,6 @@
-# An update by query ignores an empty object for a dotted key of an unmapped object (open)
+# An update by query ignores an empty object for a dotted key of an unmapped object
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the spellings audit. A row `{"box": {"size": {"width": 1}}}` precedes `dynamic: true`. `_update_by_query` with `ctx._source['box.size'] = [:]` succeeds and leaves the row unchanged.
 `_update` stores the empty object, and so does `dd3df4c`, beside the old value.

@@ -1,4 +1,6 @@
-# The search for lost dotted keys exceeds a script's work limit (open)
+# The search for lost dotted keys exceeds a script's work limit
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the maps audit. A regression of `c9ab4fe8`: `18f3f22`, `6e2492a` and `dd3df4c` answer 200.
 

@@ -1,4 +1,6 @@
-# During an upgrade, a valid script on a dotted key gets 409 (open)
+# During an upgrade, a valid script on a dotted key gets 409
+
+**Closed in 0.3.0** by ee0b499b ("Evaluate rows in one place"), which ended its expected failure. The text below is from before that.
 
 **Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. For the row `{"stock": 1, "price.net": null}`, a bulk had a patch of `stock`,
 the script `ctx._source['price.net'] = 6` and another patch. 12 of 12 scripts got 409 `concurrent_modification_exception` and wrote nothing. Without the later item, the script gets 429 and its repetition succeeds.

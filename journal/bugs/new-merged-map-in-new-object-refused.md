@@ -1,4 +1,6 @@
-# A script gets 400 if it stores a merged map in a mapped object and a new one (open)
+# A script gets 400 if it stores a merged map in a mapped object and a new one
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the maps audit. A regression of `c9ab4fe8`: `18f3f22` is right. `6e2492a` stores both spellings, and `dd3df4c` answers 400 too.
 

@@ -1,4 +1,6 @@
-# A patch turned `"\ud83d"` in another member of its object into U+FFFD (open)
+# A patch turned `"\ud83d"` in another member of its object into U+FFFD
+
+**Closed in 0.3.0** by 17d0a9d3 ("Keep a moved row out of the inputs that a text field has gained"), which ended its expected failure. The text below is from before that.
 
 **Found by** an audit, as a lead. A client that cuts a string within an emoji stores half of a surrogate pair. `_source` returned it until
 another member of the same object was patched.

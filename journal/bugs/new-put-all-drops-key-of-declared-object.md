@@ -1,4 +1,6 @@
-# `putAll` drops a dotted key of an object with `dynamic: false` (open)
+# `putAll` drops a dotted key of an object with `dynamic: false`
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the maps audit. A regression against `6e2492a` and `dd3df4c`, which are right. `18f3f22` has it too: it is a case of
 [the lost key](new-put-all-loses-dotted-key.md) that `c9ab4fe8` missed.

@@ -1,4 +1,6 @@
-# A script reads a dotted default and deletes the row if its map ends in a new object (open)
+# A script reads a dotted default and deletes the row if its map ends in a new object
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the maps audit. A regression of `c9ab4fe8`: `18f3f22` keeps the row. `6e2492a` and `dd3df4c` delete it too.
 

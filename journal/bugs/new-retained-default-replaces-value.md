@@ -1,4 +1,6 @@
-# A dotted default replaces the stored value if its map ends in an unmapped object (open)
+# A dotted default replaces the stored value if its map ends in an unmapped object
+
+**Closed in 0.3.0** by 153a0402 ("Treat a dotted key in a script as a path"), which ended its expected failure. The text below is from before that.
 
 **Found by** the maps audit. A regression of `c9ab4fe8`, the fix of [a key that `putAll` lost](new-put-all-loses-dotted-key.md).
 

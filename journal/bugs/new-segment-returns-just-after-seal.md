@@ -1,4 +1,6 @@
-# A segment that returns just after its seal is only logged (open)
+# A segment that returns just after its seal is only logged
+
+**Closed in 0.3.0** by 54f6e1fb ("Name every segment behind a seal in health"), which ended its expected failure. The text below is from before that.
 
 **Found by** reading the [fix of a false alarm](new-aborted-put-overwrites-seal.md). The last segments of a log are lost without any proof, a takeover seals the log, and they are put back within 5 s. The shard stays green without their writes.
 

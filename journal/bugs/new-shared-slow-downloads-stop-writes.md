@@ -1,4 +1,6 @@
-# Equally slow downloads stop writes if every node is a standby (open)
+# Equally slow downloads stop writes if every node is a standby
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found by** the handover audit, with three shards on three nodes, `--memtable-mib=2` and continuous bulks. While every GET of a table file took 5 s longer, writes got 429 for 10-18 s at a time, and for 15-17 s on `dd3df4c`.
 With 2 s, the longest stop was 0.5 s. Nothing is lost. Health also [named missing objects](new-replaced-file-reported-missing.md), which is fixed.

@@ -1,4 +1,6 @@
-# Equally slow downloads made a standby unhealthy (open)
+# Equally slow downloads made a standby unhealthy
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found** from a fixer's untried lead. With a delay of 3 s on every node's downloads, 4 of 4 simulated seeds had a diagnosis. Real processes show it too.
 

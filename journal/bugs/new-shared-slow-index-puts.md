@@ -1,4 +1,6 @@
-# A shard alternates between nodes while PUTs below `indexes/` are slow for all (open)
+# A shard alternates between nodes while PUTs below `indexes/` are slow for all
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found by** the handover audit, with one shard on three nodes. Every node's PUTs below `indexes/` took 2.5 s, and its others were prompt. 3 of 9 bulks got 503. With a split, no write succeeded in 70 s.
 If all PUTs take 2.5 s, the split fails 2 of 12 bulks. Nothing is lost, and `dd3df4c` does the same.

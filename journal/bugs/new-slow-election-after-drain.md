@@ -1,4 +1,6 @@
-# During an upgrade, a coordinator's drain on a slow store stops requests (open)
+# During an upgrade, a coordinator's drain on a slow store stops requests
+
+**Closed in 0.3.0** by 1692696a ("Stop running beside nodes of cluster version 2"), which ended its expected failure. The text below is from before that.
 
 **Found by** the drains audit. GETs of `cluster/state` took 1.3 s, PUTs 0.6 s, and a coordinator of `dd3df4c` drained. Requests stopped for up to 31 s.
 

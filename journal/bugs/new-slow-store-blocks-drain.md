@@ -1,4 +1,6 @@
-# A store that was slow for both nodes made a drain stop writes (open in part)
+# A store that was slow for both nodes made a drain stop writes
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found by** the failover audit, as a regression of [the fix for a drain target that cannot write](new-drain-target-cannot-write-index.md). With 2 nodes, 6 shards and PUTs of 2.5 s below `indexes/`,
 a drain took 31 s or did not finish, and writes failed for 25-40 s. Before, it took 8-11 s and no write failed.

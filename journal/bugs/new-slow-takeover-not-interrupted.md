@@ -1,4 +1,6 @@
-# A takeover whose requests each take 1 s is not interrupted (open)
+# A takeover whose requests each take 1 s is not interrupted
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found** from an audit's lead, in the simulation. One node's requests below `indexes/` were delayed by 1 s. As an owner it was replaced after 3.0-3.8 s.
 If it took a shard over after a kill or in a drain before it had a diagnosis, writes were slow for 8-11 s.

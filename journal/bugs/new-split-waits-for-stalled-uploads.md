@@ -1,4 +1,6 @@
-# A split failed writes beside an owner that could not upload table files (open during an upgrade)
+# A split failed writes beside an owner that could not upload table files
+
+**Closed in 0.3.0** by 1692696a ("Stop running beside nodes of cluster version 2"), which ended its expected failure. The text below is from before that.
 
 **Found by** the handover audit. One of 3 owners got 503 for its PUTs of table files only. During a split, all writes to the index waited 11 s, and the first got 503.
 

@@ -1,4 +1,6 @@
-# During an upgrade, a stale upsert gets the wrong error type (open)
+# During an upgrade, a stale upsert gets the wrong error type
+
+**Closed in 0.3.0** by ee0b499b ("Evaluate rows in one place"), which ended its expected failure. The text below is from before that.
 
 **Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. A bulk had a delete with external version 5, an upsert with version 4 and a new field,
 and a mapped upsert with version 6. 7 of 12 stale upserts got 409 `concurrent_modification_exception` instead of `version_conflict_engine_exception`.

@@ -1,4 +1,6 @@
-# A store with many slow PUTs hid one node's PUT fault (open)
+# A store with many slow PUTs hid one node's PUT fault
+
+**Closed in 0.3.0** by 472b6bcc ("Blame a node for the store only after a paired comparison"), which ended its expected failure. The text below is from before that.
 
 **Found by** the nodes audit, as a regression of [the rule for erratic clients](new-random-slow-store.md). While 25% of all PUTs took 0.3 s longer, a node whose WAL PUTs hung stopped writes for 12 s,
 and one with 80% of its PUTs delayed by 2 s had no diagnosis for over 20 s.

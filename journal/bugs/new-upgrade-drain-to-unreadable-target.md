@@ -1,4 +1,6 @@
-# During an upgrade, a drain to a node that cannot read the store stops writes (open)
+# During an upgrade, a drain to a node that cannot read the store stops writes
+
+**Closed in 0.3.0** by 1692696a ("Stop running beside nodes of cluster version 2"), which ended its expected failure. The text below is from before that.
 
 **Found by** the handover audit, on three nodes with the coordinator on `dd3df4c`. One new node's GETs and LISTs got 503, and the other new node drained. No write to the index succeeded through any node in 40 s.
 Writes resumed within 1 s of the fault's end. Nothing is lost, and `dd3df4c` does the same.

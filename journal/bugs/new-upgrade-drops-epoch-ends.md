@@ -1,4 +1,6 @@
-# A segment that returned after an upgrade was deleted without a report (open in part)
+# A segment that returned after an upgrade was deleted without a report
+
+**Closed in 0.3.0** by 54f6e1fb ("Name every segment behind a seal in health"), which ended its expected failure. The text below is from before that.
 
 **Found by** a developer, from a lead. On MinIO, a log was sealed without its last segment, a `dd3df4c` node claimed the shard, and an upgraded node took it back.
 The segment was put back over its seal. The owner deleted it and stayed green. Without the old node's claim, the shard kept it and was red.

@@ -1,4 +1,6 @@
-# During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row (open)
+# During an upgrade, a valid upsert gets 409 after a replayed write of a deleted row
+
+**Closed in 0.3.0** by ee0b499b ("Evaluate rows in one place"), which ended its expected failure. The text below is from before that.
 
 **Found by** the imports audit, with one node of `dd3df4c`, one new gateway and no concurrent request. After a delete with external version 5, a bulk had an `index` with version 4,
 an update with version 6 whose `upsert` has a new field, and a patch with version 7. 7 of 12 upserts got 409 `concurrent_modification_exception` and created no row.
