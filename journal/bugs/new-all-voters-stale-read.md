@@ -1,4 +1,6 @@
-# A coordinator that is paused together with all its voters answers stale reads (open)
+# A coordinator that is paused together with all its voters answers stale reads
+
+Release 0.4.0 [fixes this](0.4.0/all-voters-stale-read.md) by default, and gives up searches without the store instead.
 
 **Found by** the developer of the LOSS-12 fix. All of them are paused with stopped clocks for longer than `--store-grace`, and another node takes over.
 On resuming they confirm each other until one learns of the successor, at the latest from the next renewal. Without the store, that lasts for the rest of the grace.
@@ -29,5 +31,3 @@ query of every cluster, and leaves the case above.
 
 **Compared with release 0.1.0,** which relied on the clock of any replaced coordinator, the condition is narrower. If it is met and the store is also unreachable, the stale period can be longer:
 15 s instead of 1.4 s.
-
-**Test.** `known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover`.

@@ -280,7 +280,8 @@ expectFailure("page shows that an index is closed", async (context) => {
 });
 
 expectFailure("page does not say that reads fail while they succeed without the store", async (context) => {
-  const { page, client, openedNode, store, waitForText } = await openPage(context, { FRESHDEX_STORE_GRACE: "5m" });
+  const environment = { FRESHDEX_STORE_GRACE: "5m", FRESHDEX_TRUST_VOTERS: "true" };
+  const { page, client, openedNode, store, waitForText } = await openPage(context, environment);
   await createIndex(client);
   await waitForText("#indexes tr", /^shopgreen3620\d/);
   process.kill(store.pid, "SIGSTOP");

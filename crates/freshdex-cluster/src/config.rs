@@ -60,9 +60,14 @@ pub struct NodeConfig {
     pub query_timeout: Duration,
     /// Searches are refused while their hits and buckets on this node exceed this size.
     pub max_search_state_bytes: u64,
-    /// How long reads continue while the store does not answer. After a loss of the coordinator and its two voters
-    /// with their cache directories, the next coordinator waits this long.
+    /// How long the voters extend the lease while the store completes no renewal. After a loss of the coordinator and its
+    /// two voters with their cache directories, the next coordinator waits this long.
     pub store_grace: Duration,
+    /// Lets the coordinator's voters confirm this node's reads instead of the store. That saves each read a GET, and reads
+    /// continue for `store_grace` without the store. It is off because a read can then be stale if the coordinator and all
+    /// its voters are paused or cut off while its monotonic clock stops. Turn it on where clocks keep running; see
+    /// `journal/bugs/0.4.0/all-voters-stale-read.md`.
+    pub trusts_voters: bool,
     /// Keeps gets and searches available through a store outage of any length. It is off because their answers can then
     /// lack acknowledged writes. Turn it on where an old answer is better than none; see `journal/store-outage.md`.
     pub allows_stale_reads: bool,
@@ -105,6 +110,7 @@ impl Default for NodeConfig {
             query_timeout: Duration::from_secs(10),
             max_search_state_bytes: 1 << 30,
             store_grace: Duration::from_secs(15),
+            trusts_voters: false,
             allows_stale_reads: false,
             standby_replacement_delay: Duration::from_secs(60),
             standby_wait: Duration::ZERO,

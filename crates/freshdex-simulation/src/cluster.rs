@@ -81,6 +81,7 @@ struct Machine {
     zone: Option<String>,
     supports_next_version: bool,
     max_unflushed_bytes: Option<u64>,
+    trusts_voters: bool,
 }
 
 pub struct Cluster {
@@ -137,6 +138,17 @@ impl Cluster {
             .max_unflushed_bytes = Some(limit_bytes);
     }
 
+    /// Sets [`NodeConfig::trusts_voters`] for the later nodes of `machine`.
+    pub fn trust_voters(&self, machine: usize) {
+        let mut machines = self.machines.lock();
+        machines.entry(machine).or_default().trusts_voters = true;
+    }
+
+    pub fn has_node_that_trusts_voters(&self) -> bool {
+        self.config.trusts_voters
+            || (self.machines.lock().values()).any(|machine| machine.trusts_voters)
+    }
+
     /// Returns a cluster without nodes, on the same network and on `store`. Its machines need numbers of their own.
     pub fn create_neighbor(&self, store: Arc<SimulatedStore>) -> Arc<Self> {
         Arc::new(Self {
@@ -162,6 +174,7 @@ impl Cluster {
             zone,
             supports_next_version,
             max_unflushed_bytes,
+            trusts_voters,
             ..
         } = machines.entry(machine).or_default()
         else {
@@ -204,6 +217,7 @@ impl Cluster {
         let config = NodeConfig {
             supports_next_version: *supports_next_version,
             max_unflushed_bytes: max_unflushed_bytes.unwrap_or(self.config.max_unflushed_bytes),
+            trusts_voters: *trusts_voters || self.config.trusts_voters,
             ..self.config.clone()
         };
         let node = Node::start(config, resources);

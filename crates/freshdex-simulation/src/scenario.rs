@@ -81,6 +81,7 @@ async fn run_scenario(
         min_pooling_index_count: if seed % 19 < 8 { 1 } else { usize::MAX },
         confirms_stored_segments: seed % 17 < 11,
         min_sharing_shard_count: if seed % 13 < 7 { 2 } else { usize::MAX },
+        trusts_voters: seed % 23 < 8,
         ..create_node_config()
     };
     // A standby that misses a flushed batch then reads it from the store.

@@ -1,4 +1,4 @@
-//! Random stops of a monotonic clock, limited only by the clock assumption of `docs/guarantees.md`.
+//! Random stops of a monotonic clock, limited only by the clock assumption of `--trust-voters`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,10 +34,13 @@ fn read_record(store: &SimulatedStore) -> Option<LeaseRecord> {
 
 /// Pauses `process` with its clock for `duration`.
 ///
-/// A node that is not a voter assumes that the grace has passed on the coordinator's clock too. If such a node replaces
-/// `process` while that has other voters, the clock therefore catches up.
+/// Nodes that trust the voters assume that the grace passes on the coordinator's clock too. Among them, the clock therefore
+/// catches up if a node that is not a voter replaces `process` while that has other voters.
 pub(crate) fn stop_clock(cluster: &Cluster, process: Arc<Process>, duration: Duration) {
     process.pause_with_stopped_clock(duration);
+    if !cluster.has_node_that_trusts_voters() {
+        return;
+    }
     let store = cluster.store.clone();
     tokio::spawn(async move {
         let mut previous = read_record(&store);

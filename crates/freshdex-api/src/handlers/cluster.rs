@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use freshdex_core::Error;
 use freshdex_core::catalog::{list_required_patterns, matches_name, select_names};
-use freshdex_core::service::{ClusterStatus, Health, NodeState};
+use freshdex_core::service::{ClusterStatus, Health, Index, NodeState};
 use http::StatusCode;
 use serde::Serialize;
 use serde_json::json;
@@ -29,6 +29,8 @@ const DEFAULT_HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long one cluster status may take where a response is due also without it.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long health waits for the current catalog.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn get_info(request: &Request<'_>) -> Response {
     create_json_response(&json!({
@@ -156,6 +158,27 @@ async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterSta
         .map_err(create_error)?
 }
 
+/// The current catalog needs the store, and health must report its outage. It then uses this node's last catalog.
+async fn list_reported_indexes(
+    request: &Request<'_>,
+    status: &ClusterStatus,
+) -> freshdex_core::Result<Vec<Index>> {
+    let service = &request.api.service;
+    let list_cached_indexes = async {
+        sleep(CATALOG_TIMEOUT).await;
+        let mut indexes = Vec::new();
+        for name in BTreeSet::from_iter(status.shards.iter().map(|shard| &shard.index)) {
+            indexes.push(service.find_cached_index(name).await.ok()?);
+        }
+        Some(indexes)
+    };
+    tokio::select! {
+        biased;
+        result = service.list_indexes() => result,
+        Some(indexes) = list_cached_indexes => Ok(indexes),
+    }
+}
+
 /// Returns the status of the indexes that `patterns` select, and whether each pattern without a wildcard names one.
 /// While one does not, the health is red.
 async fn fetch_index_status(
@@ -171,7 +194,7 @@ async fn fetch_index_status(
     let is_index_name = |name: &&str| status.shards.iter().any(|shard| shard.index == *name);
     let indexes = match status.nodes.is_empty() || patterns.iter().all(is_index_name) {
         true => Vec::new(),
-        false => request.api.service.list_indexes().await?,
+        false => list_reported_indexes(request, &status).await?,
     };
     let indexes = BTreeMap::from_iter(
         indexes

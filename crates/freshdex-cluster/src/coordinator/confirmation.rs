@@ -1,12 +1,14 @@
 //! Confirms, for each request for a view, that no other coordinator had been elected when the request arrived.
 //!
-//! Invariant: a request is confirmed only by a *round* that started after its arrival. There are two kinds, and neither
+//! Invariant: a request is confirmed only by a *round* that started after its arrival. There are three kinds, and none
 //! depends on a clock:
 //! - A GET of the lease record that returns one of this process's own. It excludes every claim.
+//! - A renewal that succeeds. It does too, and serves while this node's GETs fail.
 //! - A heartbeat that all other voters grant, if there are any. A voter that has claimed the lease grants none.
 //!
-//! Grants do not exclude the claim of a node that is not a voter. Only the end of the lease does. The
-//! [answers to owners](super::epoch_queries) therefore count only the GETs.
+//! Grants do not exclude the claim of a node that is not a voter. Only the end of the lease does, which a stopped clock
+//! postpones. They therefore count neither for the [answers to owners](super::epoch_queries), nor for a request unless
+//! its [sender accepts them](super::view_requests).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,37 +17,35 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::CoordinatorHost;
+use super::lease_reads::LeaseReads;
 use super::message::ViewRequest;
 use super::renewal::LeaseRenewal;
-use super::store_task::StoreTask;
 use super::view::{SOLE_VOTER_VIEW_TIMEOUT, UNANSWERED_REQUEST_INTERVAL, VIEW_TIMEOUT};
-use crate::catalog::{LEASE_PATH, LeaseRecord, NodeId};
+use crate::catalog::NodeId;
 use crate::rpc::Context;
 
 /// The lease record is read once a request has waited this long for the voters.
 const STORE_READ_DELAY: Duration = Duration::from_millis(20);
 
-/// The GETs overlap, so that a request does not first wait for the end of an earlier one. Slow ones are spread
-/// further, to a fraction of the age of the oldest.
-const STORE_READ_INTERVAL: Duration = Duration::from_millis(10);
-const STORE_READ_AGE_FRACTION: f64 = 0.2;
+/// What can confirm a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ConfirmationSource {
+    Store,
+    /// The voters or the store. A paced request may wait for a shared heartbeat.
+    Voters {
+        is_paced: bool,
+    },
+}
 
 #[derive(Default)]
 pub(super) struct Confirmation {
-    /// In the order of arrival, and no older than the timeout of a view.
+    /// The requests that the voters can confirm, in the order of arrival, and no older than the timeout of a view.
     pending_requests: VecDeque<PendingRequest>,
+    /// The same for those that only the store can confirm.
+    stored_requests: VecDeque<PendingRequest>,
     /// A round is identified by its start time, which [`LeaseRenewal::start_round`] makes unique.
     confirmed_round: Time,
-    /// The last round that a GET has confirmed.
-    stored_round: Time,
-    /// The GETs in flight, in the order of their rounds, and no older than the timeout of a view.
-    store_reads: Vec<StoreRead>,
-}
-
-struct StoreRead {
-    round: Time,
-    start_time: Time,
-    task: Option<StoreTask<Option<LeaseRecord>>>,
+    lease_reads: LeaseReads,
 }
 
 struct PendingRequest {
@@ -64,9 +64,13 @@ impl Confirmation {
         renewal: &LeaseRenewal,
         from: NodeId,
         request: ViewRequest,
-        is_paced: bool,
+        source: ConfirmationSource,
     ) {
-        self.pending_requests.push_back(PendingRequest {
+        let (requests, is_paced) = match source {
+            ConfirmationSource::Store => (&mut self.stored_requests, false),
+            ConfirmationSource::Voters { is_paced } => (&mut self.pending_requests, is_paced),
+        };
+        requests.push_back(PendingRequest {
             from,
             request,
             arrival_time: context.now,
@@ -75,8 +79,9 @@ impl Confirmation {
         });
     }
 
+    /// Returns the last round that a GET has confirmed.
     pub(super) fn get_stored_round(&self) -> Time {
-        self.stored_round
+        self.lease_reads.get_stored_round()
     }
 
     /// Starts the rounds that the pending requests need, and a GET that follows `awaited_round`. Passes each confirmed
@@ -90,13 +95,27 @@ impl Confirmation {
         mut answer_request: impl FnMut(&Context, NodeId, &ViewRequest),
     ) {
         let timeout = match renewal.find_granted_round() {
-            Some(_) => VIEW_TIMEOUT,
-            None => SOLE_VOTER_VIEW_TIMEOUT,
+            Some(_) if self.stored_requests.is_empty() => VIEW_TIMEOUT,
+            _ => SOLE_VOTER_VIEW_TIMEOUT,
         };
-        self.collect_store_reads(context, renewal, timeout);
-        match awaited_round.filter(|round| *round >= self.stored_round) {
+        (self.lease_reads)
+            .collect_store_reads(context, timeout, |record| renewal.has_sent_record(record));
+        let durable_round = self.get_stored_round().max(renewal.get_renewed_round());
+        self.confirmed_round = self.confirmed_round.max(durable_round);
+        while let Some(oldest) = self.stored_requests.front() {
+            if oldest.preceding_round < durable_round {
+                answer_request(context, oldest.from, &oldest.request);
+            } else if context.get_elapsed(oldest.arrival_time) < timeout {
+                break;
+            }
+            self.stored_requests.pop_front();
+        }
+        let awaited_round = (self.stored_requests.back())
+            .map(|newest| newest.preceding_round)
+            .max(awaited_round);
+        match awaited_round.filter(|round| *round >= self.get_stored_round()) {
             Some(round) => self.poll_store_read(context, host, renewal, round),
-            None => (self.store_reads).retain(|read| read.round > self.confirmed_round),
+            None => self.lease_reads.cancel_store_reads(self.confirmed_round),
         }
         let Some(newest) = self.pending_requests.back() else {
             return;
@@ -132,25 +151,6 @@ impl Confirmation {
         }
     }
 
-    fn collect_store_reads(
-        &mut self,
-        context: &Context,
-        renewal: &LeaseRenewal,
-        timeout: Duration,
-    ) {
-        self.store_reads.retain_mut(|read| {
-            let record = StoreTask::take_result(&mut read.task).flatten();
-            if record.is_some_and(|record| renewal.has_sent_record(&record)) {
-                self.confirmed_round = self.confirmed_round.max(read.round);
-                self.stored_round = self.stored_round.max(read.round);
-            }
-            read.task.is_some() && context.get_elapsed(read.start_time) < timeout
-        });
-        self.store_reads
-            .retain(|read| read.round > self.stored_round);
-    }
-
-    /// Starts a GET, unless one with a later round than `preceding_round` is in flight.
     fn poll_store_read(
         &mut self,
         context: &mut Context,
@@ -158,22 +158,7 @@ impl Confirmation {
         renewal: &mut LeaseRenewal,
         preceding_round: Time,
     ) {
-        if let Some((oldest, last)) = self.store_reads.first().zip(self.store_reads.last()) {
-            let interval = (last.start_time - oldest.start_time)
-                .mul_f64(STORE_READ_AGE_FRACTION)
-                .clamp(STORE_READ_INTERVAL, VIEW_TIMEOUT / 2);
-            if last.round > preceding_round || !context.poll_deadline(last.start_time + interval) {
-                return;
-            }
-        }
-        let task = StoreTask::spawn(host, |host| async move {
-            let stored = host.control_store.get_record(LEASE_PATH).await;
-            Some(stored.ok()??.value)
-        });
-        self.store_reads.push(StoreRead {
-            round: renewal.start_round(context),
-            start_time: context.now,
-            task: Some(task),
-        });
+        let start_round = |context: &Context| renewal.start_round(context);
+        (self.lease_reads).poll_store_read(context, host, preceding_round, start_round);
     }
 }

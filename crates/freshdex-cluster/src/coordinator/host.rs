@@ -23,6 +23,9 @@ use crate::rpc::EventSink;
 /// A request for a view is repeated at this interval, in case a message was lost.
 const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The first repetition also waits for an ordinary GET if the answer needs one, because it would cause another.
+const STORE_READ_DURATION: Duration = Duration::from_millis(30);
+
 pub(crate) enum CoordinatorEvent {
     /// A store request has finished, or a query needs a view.
     Wake,
@@ -99,11 +102,13 @@ impl CoordinatorHost {
     pub(crate) async fn wait_for_answer<T>(
         &self,
         group: &QueryGroup,
+        needs_store: bool,
         get_timeout: impl Fn() -> Duration,
         find_answer: impl Fn() -> Option<T>,
     ) -> Result<T> {
         let arrival_time = self.runtime.get_lease_time();
-        let mut retry_time = arrival_time + REQUEST_RETRY_INTERVAL;
+        let mut retry_time =
+            arrival_time + REQUEST_RETRY_INTERVAL + STORE_READ_DURATION * u32::from(needs_store);
         loop {
             let change = group.changed.notified();
             if let Some(answer) = find_answer() {
@@ -149,8 +154,12 @@ impl CoordinatorHost {
         if let Some(error) = &*self.join_error.read() {
             return error.clone();
         }
+        let store_wait_seconds = self.control_store.get_wait_duration().as_secs();
         match &*self.state_error.read() {
             Some(error) => Error::unavailable(format!("cannot read the cluster state: {error}")),
+            None if store_wait_seconds > 0 => Error::unavailable(format!(
+                "the object store has not answered this node for {store_wait_seconds} s, and no coordinator has confirmed its lease"
+            )),
             None => Error::unavailable("the node reaches no coordinator that holds the lease"),
         }
     }

@@ -93,6 +93,9 @@ pub(crate) enum CoordinationMessage {
         defers_standby_reports: bool,
         report: Box<CoordinationMessage>,
     },
+    /// A [`Self::ProvisionalViewRequest`] that the voters cannot confirm. From cluster version 5, or to the sender itself.
+    #[strum(serialize = "ViewRequest")]
+    StoredViewRequest(ViewRequest),
 }
 
 impl Notification for CoordinationMessage {

@@ -17,6 +17,7 @@ pub(crate) mod heartbeat;
 mod host;
 mod index_publications;
 mod lease;
+mod lease_reads;
 mod losses;
 mod mapping_merges;
 mod membership;
@@ -42,6 +43,7 @@ mod supervision;
 pub(crate) mod takeover_probe;
 pub(crate) mod view;
 mod view_pacer;
+mod view_requests;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +56,7 @@ use freshdex_runtime::Time;
 
 use self::collector::Collector;
 use self::confirmation::Confirmation;
+pub(crate) use self::confirmation::ConfirmationSource;
 use self::deferred_replies::DeferredReply;
 pub(crate) use self::election::Candidate;
 use self::election::Election;
@@ -284,10 +287,10 @@ impl Coordinator {
         context: &Context,
         from: NodeId,
         request: ViewRequest,
-        is_paced: bool,
+        source: ConfirmationSource,
     ) {
         self.confirmation
-            .add_request(context, &self.renewal, from, request, is_paced);
+            .add_request(context, &self.renewal, from, request, source);
     }
 
     pub(crate) fn request_provisional_view(&mut self, from: NodeId, request: &ViewRequest) {

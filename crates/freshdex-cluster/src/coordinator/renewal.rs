@@ -68,6 +68,9 @@ pub(super) struct LeaseRenewal {
     /// The last round of [`super::confirmation`], and the last one that was a heartbeat.
     last_round: Time,
     heartbeat_round: Time,
+    /// The rounds of the last renewal that has started, and of the last one that has succeeded.
+    renewal_round: Time,
+    renewed_round: Time,
     /// Until then, missing grants prove nothing.
     quorum_deadline: Time,
     /// The nodes that answered this node's pings before its claim. They stand in for the first grants.
@@ -112,6 +115,8 @@ impl LeaseRenewal {
             // No grant of an earlier term may confirm a request.
             last_round: context.lease_now,
             heartbeat_round: Time::ZERO,
+            renewal_round: Time::ZERO,
+            renewed_round: Time::ZERO,
             quorum_deadline: context.now + LEASE_DURATION,
             supporters,
             is_outpaced: false,
@@ -137,7 +142,7 @@ impl LeaseRenewal {
             .saturating_sub(self.holder.find_pending_renewal_time()?);
         (duration >= STORE_OUTAGE_DELAY).then(|| {
             format!(
-                "the object store has not completed the coordinator's renewal of its lease for {} s; writes wait, and fresh reads end after --store-grace",
+                "the object store has not completed the coordinator's renewal of its lease for {} s; writes wait; fresh reads need its GETs or --trust-voters, and end after --store-grace",
                 duration.as_secs()
             )
         })
@@ -160,6 +165,10 @@ impl LeaseRenewal {
 
     pub(super) fn get_heartbeat_round(&self) -> Time {
         self.heartbeat_round
+    }
+
+    pub(super) fn get_renewed_round(&self) -> Time {
+        self.renewed_round
     }
 
     /// Returns the last round that all voters have granted, or `None` if only the store can confirm one.
@@ -260,6 +269,7 @@ impl LeaseRenewal {
         };
         self.durable = durable;
         self.holder.confirm_renewal();
+        self.renewed_round = self.renewal_round;
         self.writable_time = context.lease_now + self.get_key_write_interval();
         let DurableState { record, state, .. } = &self.durable;
         for (_, sender) in
@@ -436,6 +446,7 @@ impl LeaseRenewal {
         self.holder
             .start_renewal(context.lease_now, (&record).into());
         self.sent_record = record.clone();
+        self.renewal_round = self.start_round(context);
         self.write = Some(StoreTask::spawn(&self.host, |host| async move {
             replace_record(
                 &host.control_store,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
-use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
@@ -13,6 +12,7 @@ use super::health::HealthSummary;
 use super::index_publications::{DeltaDetails, IndexEntries};
 use super::message::{PublicationId, Timing, ViewRequest};
 use super::view::{Routing, RoutingRevision, RoutingTable, View, ViewContent};
+use super::view_requests::ViewRequestSender;
 use super::{CoordinationMessage, CoordinatorHost, Publication};
 use crate::catalog::IndexPublication;
 use crate::rpc::Context;
@@ -26,6 +26,7 @@ pub(crate) struct Subscriber {
     host: Arc<CoordinatorHost>,
     publication: Arc<Publication>,
     routing: Arc<Routing>,
+    request_sender: ViewRequestSender,
     /// The indexes that have changed since the last confirmed publication.
     unconfirmed_ids: BTreeSet<IndexId>,
     /// The confirmed read timestamps that the context does not have yet.
@@ -51,6 +52,7 @@ impl Subscriber {
             host,
             publication: Arc::default(),
             routing: Arc::default(),
+            request_sender: ViewRequestSender::default(),
             confirmed: Vec::new(),
             unconfirmed_ids: BTreeSet::new(),
             last_publication_request: Default::default(),
@@ -288,21 +290,12 @@ impl Subscriber {
         if context.state.revision == 0 {
             return;
         }
-        let now = context.lease_now;
-        let is_due = |time| context.poll_lease_deadline(time);
-        let Some((send_time, is_paced)) = self.host.views.start_request(now, is_due) else {
-            return;
-        };
-        let request = ViewRequest {
+        let create_request = |send_time| ViewRequest {
             send_time,
             publication_id: self.publication.id,
             routing_revision: self.routing.revision,
             is_waiting: true,
         };
-        let message = match context.state.get_cluster_version() >= ClusterVersion::V4 {
-            true => CoordinationMessage::ProvisionalViewRequest { request, is_paced },
-            false => CoordinationMessage::ViewRequest(request),
-        };
-        context.send_directly(context.state.coordinator, message);
+        (self.request_sender).poll_requests(context, &self.host, create_request);
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use freshdex_core::service::Index;
 use freshdex_core::{Error, Result};
+use freshdex_runtime::report_scheduled_query;
 
 use super::Gateway;
 use super::stale_reads::Freshness;
@@ -92,9 +93,10 @@ impl Gateway {
     }
 
     fn get_view_timeout(&self, freshness: Freshness) -> Duration {
-        match self.coordinator.views.is_coordinator()
-            && self.endpoint.state.load().members.len() == 1
-        {
+        let is_sole_voter = || {
+            self.coordinator.views.is_coordinator() && self.endpoint.state.load().members.len() == 1
+        };
+        match !self.config.trusts_voters || is_sole_voter() {
             _ if freshness == Freshness::Preferred && self.is_view_overdue() => Duration::ZERO,
             true => SOLE_VOTER_VIEW_TIMEOUT
                 .min(self.config.query_timeout)
@@ -120,7 +122,12 @@ impl Gateway {
             None => None,
         };
         self.coordinator
-            .wait_for_answer(group, || self.get_view_timeout(freshness), find_view)
+            .wait_for_answer(
+                group,
+                !self.config.trusts_voters,
+                || self.get_view_timeout(freshness),
+                find_view,
+            )
             .await
             .or_else(|error| {
                 let view = (freshness == Freshness::Preferred).then(|| self.take_stale_view());
@@ -130,11 +137,15 @@ impl Gateway {
 
     /// Fails unless a result from the provisional view of `group` may leave the node.
     async fn wait_for_confirmation(&self, group: &QueryGroup) -> Result<()> {
+        if !self.config.trusts_voters {
+            // The read waits for no replica any more, so it leaves the read window for the duration of the GET.
+            report_scheduled_query();
+        }
         let get_timeout = || self.get_view_timeout(Freshness::Preferred);
         let find_view = || self.coordinator.views.select_view(group.preceding_request);
         match self
             .coordinator
-            .wait_for_answer(group, get_timeout, find_view)
+            .wait_for_answer(group, !self.config.trusts_voters, get_timeout, find_view)
             .await
         {
             _ if group.is_confirmed() => Ok(()),

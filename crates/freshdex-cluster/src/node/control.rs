@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::Time;
 use freshdex_wal::Store;
@@ -15,8 +16,8 @@ use super::message::ControlMessage;
 use crate::catalog::{ClusterState, NodeId, check_cluster_version};
 use crate::coordinator::heartbeat::Heartbeat;
 use crate::coordinator::{
-    Candidate, CoordinationMessage, CoordinatorEvent, CoordinatorHost, IndexEntries, Publication,
-    RoutingUpdate, StateReceiver, Timing,
+    Candidate, ConfirmationSource, CoordinationMessage, CoordinatorEvent, CoordinatorHost,
+    IndexEntries, Publication, RoutingUpdate, StateReceiver, Timing,
 };
 use crate::gateway::Gateway;
 use crate::gateway::write::{PAUSE_REFUSAL_PERIOD, WriteDispatcher};
@@ -324,13 +325,25 @@ impl ControlLoop {
             }
             CoordinationMessage::ViewRequest(request) => {
                 if let Some(coordinator) = self.candidate.get_coordinator() {
-                    coordinator.receive_view_request(context, from, request, false);
+                    let source = ConfirmationSource::Voters { is_paced: false };
+                    coordinator.receive_view_request(context, from, request, source);
                 }
             }
             CoordinationMessage::ProvisionalViewRequest { request, is_paced } => {
                 if let Some(coordinator) = self.candidate.get_coordinator() {
                     coordinator.request_provisional_view(from, &request);
-                    coordinator.receive_view_request(context, from, request, is_paced);
+                    let source = ConfirmationSource::Voters { is_paced };
+                    coordinator.receive_view_request(context, from, request, source);
+                }
+            }
+            CoordinationMessage::StoredViewRequest(request) => {
+                if let Some(coordinator) = self.candidate.get_coordinator() {
+                    // Below that version, no confirmation names its request.
+                    if context.state.get_cluster_version() >= ClusterVersion::V4 {
+                        coordinator.request_provisional_view(from, &request);
+                    }
+                    let source = ConfirmationSource::Store;
+                    coordinator.receive_view_request(context, from, request, source);
                 }
             }
             CoordinationMessage::ProvisionalView {

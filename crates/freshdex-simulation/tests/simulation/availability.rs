@@ -10,7 +10,8 @@ use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::StoreFault;
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::each_confirmation::{run_directed, run_directed_with_config};
+use crate::{Fixture, MAX_CONFIRMATION_LATENCY, SECOND, Topology};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 4,
@@ -362,7 +363,10 @@ fn check_owner_ahead_of_standby(max_cluster_version: u32, search_delay_limit: Du
     };
     run_directed_with_config(SEED_COUNT, TOPOLOGY, &config, async |fixture| {
         let ((victim, limit), cluster) = (fixture.choose_victim()?, &fixture.workload.cluster);
-        let limit = limit.max(search_delay_limit);
+        let limit = limit.max(match cluster.has_node_that_trusts_voters() {
+            true => search_delay_limit,
+            false => search_delay_limit + MAX_CONFIRMATION_LATENCY,
+        });
         let machine = victim.process.machine;
         // Its last reports arrive, and its last replication messages do not.
         let fail_owner = async {

@@ -13,7 +13,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog_versions::{TOPOLOGY, create_indexes, find_coordinator, move_alias};
-use crate::{Fixture, SECOND, run_directed};
+use crate::{Fixture, SECOND, each_confirmation, run_directed};
 
 /// Makes the mapping so large that the nodes must request it.
 async fn extend_mapping(gateway: &NodeHandle, index_name: &str) -> Result<()> {
@@ -174,7 +174,7 @@ fn settings_change_whose_reply_is_lost_does_not_undo_a_later_one() {
 
 #[test]
 fn catalog_changes_and_new_fields_end_during_a_store_outage() {
-    run_directed(4, TOPOLOGY, async |fixture| {
+    each_confirmation::run_directed(4, TOPOLOGY, async |fixture| {
         let cluster = &fixture.workload.cluster;
         create_indexes(cluster).await?;
         let gateway = fixture.choose_other_node();
@@ -204,7 +204,12 @@ fn catalog_changes_and_new_fields_end_during_a_store_outage() {
         );
         let error = (alias_reply.context("the alias change has no reply")?.err())
             .context("the alias change has succeeded")?;
-        ensure!(error.downcast::<Error>()?.kind == ErrorKind::OutcomeUnknown);
+        // Without a view, the change is not even sent.
+        let expected_kind = match cluster.has_node_that_trusts_voters() {
+            true => ErrorKind::OutcomeUnknown,
+            false => ErrorKind::Unavailable,
+        };
+        ensure!(error.downcast::<Error>()?.kind == expected_kind);
 
         sleep(40 * SECOND).await;
         cluster.wait_until_green().await?;

@@ -14,8 +14,9 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
+use crate::each_confirmation::run_directed;
 use crate::lease::create_replicated_topology;
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 16;
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -201,39 +202,6 @@ fn clock_jump_does_not_shorten_the_grace() {
             Ok(())
         },
     );
-}
-
-/// The clock assumption of `docs/guarantees.md`: all voters are paused for longer than the grace, and cut off afterward.
-#[test]
-#[should_panic(expected = "known issue: voters with stopped clocks answer after the grace")]
-fn known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover() {
-    run_directed(1, create_replicated_topology(5), async |fixture| {
-        let cluster = &fixture.workload.cluster;
-        let coordinator = fixture.find_coordinator();
-        let voters = fixture.list_voters()?;
-        let (paused, others): (Vec<_>, Vec<_>) = (cluster.list_gateways().into_iter())
-            .partition(|node| voters.contains(&node.process.machine));
-        let other_machines: Vec<_> = others.iter().map(|node| node.process.machine).collect();
-        cluster
-            .network
-            .add_partition(&voters, &other_machines, LOSS, 14 * SECOND);
-        fixture.block_store(voters, 14 * SECOND);
-        for node in paused {
-            node.process.pause_with_stopped_clock(12 * SECOND);
-        }
-        let resumption = sleep(12 * SECOND);
-        ensure!(
-            fixture.workload.send_write(&others[0]).await,
-            "incomplete schedule: no write during the pause"
-        );
-        resumption.await;
-        let read = timeout(SECOND, fixture.workload.send_read(&coordinator));
-        ensure!(
-            read.await != Ok(true),
-            "known issue: voters with stopped clocks answer after the grace"
-        );
-        Ok(())
-    });
 }
 
 impl Fixture {

@@ -13,7 +13,8 @@ use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::each_confirmation::{run_directed, run_directed_with_config};
+use crate::{Fixture, SECOND, Topology};
 
 /// Leaves a node that is neither a replica nor the coordinator.
 const SPARSE_TOPOLOGY: Topology = Topology {

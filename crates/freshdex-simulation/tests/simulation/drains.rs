@@ -14,7 +14,8 @@ use freshdex_simulation::network::LinkFault;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::each_confirmation::run_directed;
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 8;
 const MILLISECOND: Duration = Duration::from_millis(1);

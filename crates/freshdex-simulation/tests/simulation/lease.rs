@@ -11,7 +11,8 @@ use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, find_named_path};
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::each_confirmation::{run_directed, run_directed_with_config, run_directed_with_voters};
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 8;
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -144,10 +145,13 @@ impl Fixture {
 #[test]
 fn searches_continue_through_a_store_stall_of_ten_seconds() {
     // The least grace that covers the stall, so that the final restart without caches takes no longer than it must.
-    run_directed_with_config(
+    crate::run_directed_with_config(
         3 * SEED_COUNT,
         THREE_NODES,
-        &create_config(12 * SECOND),
+        &NodeConfig {
+            trusts_voters: true,
+            ..create_config(12 * SECOND)
+        },
         async |fixture| {
             let fault = [StoreFault::Hold, StoreFault::Fail, StoreFault::Discard]
                 [fixture.seed as usize % 3];
@@ -524,7 +528,7 @@ fn voter_does_not_claim_before_the_lease_ends() {
 
 #[test]
 fn voter_with_a_slow_link_stops_delaying_reads() {
-    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+    run_directed_with_voters(SEED_COUNT, create_replicated_topology(3), async |fixture| {
         let cluster = &fixture.workload.cluster;
         let voters = fixture.list_nodes_except(&fixture.find_coordinator());
         let delay = LinkFault::Delay(1.0, 150);
@@ -610,7 +614,8 @@ fn concurrent_reads_share_their_requests_for_a_view() {
         // Each of the two voters also gets one periodic heartbeat.
         ensure!(
             counts.by_type["ViewRequest"] <= DURATION_MS
-                && counts.by_type["LeaseHeartbeat"] <= 2 * (DURATION_MS + 1),
+                && (counts.by_type.get("LeaseHeartbeat"))
+                    .is_none_or(|count| *count <= 2 * (DURATION_MS + 1)),
             "{counts:?}"
         );
         Ok(())

@@ -14,6 +14,7 @@ mod definition_changes;
 mod degraded_nodes;
 mod delete_retention;
 mod drains;
+mod each_confirmation;
 mod fencing;
 mod gateways;
 mod handovers;
@@ -42,6 +43,7 @@ mod snapshots;
 mod splits;
 mod store_faults;
 mod store_profiles;
+mod stored_views;
 mod trailing_standbys;
 mod upgrades;
 mod views;
@@ -62,7 +64,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// The most that the confirmation of an epoch adds to a write: the interval between two GETs, and the slowest GET.
+/// The most that the confirmation of an epoch adds to a write, or that of a view to a read: the interval between two GETs, and the slowest GET.
 const MAX_CONFIRMATION_LATENCY: Duration = Duration::from_millis(10 + 30);
 
 fn count_cores() -> usize {

@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use freshdex_simulation::network::LinkFault;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::each_confirmation::run_directed;
 use crate::lease::create_replicated_topology;
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 16;
 const MILLISECOND: Duration = Duration::from_millis(1);

@@ -9,7 +9,8 @@ use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::each_confirmation::{run_directed, run_directed_with_config};
+use crate::{Fixture, SECOND, Topology};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 4,

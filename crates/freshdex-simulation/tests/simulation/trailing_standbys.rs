@@ -9,7 +9,8 @@ use freshdex_simulation::history::CallSummary;
 use freshdex_simulation::network::LinkFault;
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::each_confirmation::{run_directed, run_directed_with_config};
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 16;
 const MILLISECOND: Duration = Duration::from_millis(1);

@@ -10,7 +10,8 @@ use freshdex_simulation::store::{Method, ObjectKind};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::{SECOND, Topology, run_directed};
+use crate::each_confirmation::{run_directed, run_directed_with_voters};
+use crate::{SECOND, Topology};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -23,7 +24,7 @@ const TOPOLOGY: Topology = Topology {
 #[test]
 fn search_takes_two_round_trips() {
     const ROUND_TRIP: Duration = Duration::from_millis(16);
-    run_directed(4, TOPOLOGY, async |fixture| {
+    run_directed_with_voters(4, TOPOLOGY, async |fixture| {
         let cluster = &fixture.workload.cluster;
         let machines = cluster.list_machines();
         let latency = LinkFault::AddLatency(ROUND_TRIP / 2);

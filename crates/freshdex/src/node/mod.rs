@@ -116,11 +116,16 @@ pub struct NodeArgs {
     #[arg(default_value = "10s")]
     query_timeout: Duration,
 
-    /// How long searches on two or more nodes continue while the store does not answer. A cluster that has lost all its
-    /// nodes and cache directories waits this long before it serves again
+    /// How long the coordinator keeps its lease, and searches with --trust-voters continue, while the store does not answer.
+    /// A cluster that has lost all its nodes and cache directories waits this long before it serves again
     #[arg(long, env = "FRESHDEX_STORE_GRACE", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "15s")]
     store_grace: Duration,
+
+    /// Let other nodes confirm this node's gets and searches instead of the store. That saves each a GET, and they continue
+    /// for --store-grace in a store outage. They can be stale after a pause that stops the coordinator's monotonic clock
+    #[arg(long, env = "FRESHDEX_TRUST_VOTERS")]
+    trust_voters: bool,
 
     /// When a store outage would stop gets and searches, answer them from the last known snapshot, with the header
     /// Freshdex-Stale: true. Such an answer can lack acknowledged writes
@@ -206,6 +211,7 @@ impl NodeArgs {
             query_timeout: self.query_timeout,
             max_search_state_bytes: (self.api.memory_bytes / 4).max(128 << 20),
             store_grace: self.store_grace,
+            trusts_voters: self.trust_voters,
             allows_stale_reads: self.stale_reads_without_store,
             max_cluster_version: self.test_max_cluster_version,
             supports_next_version: self.test_next_cluster_version,

@@ -14,17 +14,23 @@ use crate::fixture::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn history_has_no_violation_under_every_kind_of_fault() -> Result<()> {
-    check_every_fault_kind(3).await
+    check_every_fault_kind(3, &[]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_trust_voters_have_no_violation_under_every_kind_of_fault() -> Result<()> {
+    check_every_fault_kind(3, &["--trust-voters"]).await
 }
 
 /// With 16 shards, large batches have too many participants to share their votes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gateway_decisions_have_no_violation_under_every_kind_of_fault() -> Result<()> {
-    check_every_fault_kind(16).await
+    check_every_fault_kind(16, &[]).await
 }
 
-async fn check_every_fault_kind(shard_count: u32) -> Result<()> {
-    let (_directory, options) = create_options(3, &["--flush-interval=1s", "--memtable-mib=1"])?;
+async fn check_every_fault_kind(shard_count: u32, extra_flags: &[&str]) -> Result<()> {
+    let flags = [&["--flush-interval=1s", "--memtable-mib=1"], extra_flags].concat();
+    let (_directory, options) = create_options(3, &flags)?;
     let mut cluster = Cluster::start(ClusterOptions {
         has_proxies: true,
         ..options

@@ -44,8 +44,12 @@ async fn read_marked(client: &Client, path: &str) -> Result<(Value, bool)> {
 
 #[tokio::test]
 async fn health_reports_the_outage_while_searches_are_still_fresh() -> Result<()> {
-    let (_directory, options) =
-        create_options(3, &["--store-grace=10m", "--stale-reads-without-store"])?;
+    let flags = [
+        "--store-grace=10m",
+        "--stale-reads-without-store",
+        "--trust-voters",
+    ];
+    let (_directory, options) = create_options(3, &flags)?;
     let mut cluster = Cluster::start(options).await?;
     start_with_rows(&cluster).await?;
     cluster.kill_stores().await?;
@@ -65,13 +69,42 @@ async fn health_reports_the_outage_while_searches_are_still_fresh() -> Result<()
     cluster.wait_until_green(TIMEOUT).await
 }
 
-async fn check_stale_reads(node_count: usize) -> Result<()> {
+#[tokio::test]
+async fn health_reports_the_outage_while_searches_fail_by_default() -> Result<()> {
+    let (_directory, options) = create_options(3, &["--store-grace=10m", "--query-timeout=3s"])?;
+    let mut cluster = Cluster::start(options).await?;
+    start_with_rows(&cluster).await?;
+    cluster.get_clients()[0]
+        .send_request(Method::PUT, "/shop/_alias/outlet", json!({}))
+        .await?;
+    cluster.kill_stores().await?;
+    for (client, path) in cluster.get_clients().iter().zip(["", "/outlet", "/s*"]) {
+        wait_until(TIMEOUT, async || {
+            let health = client.get_json(&format!("/_cluster/health{path}")).await?;
+            let names_store = health["reasons"].to_string().contains("object store");
+            ensure!(health["status"] == "yellow" && names_store, "{health}");
+            ensure!(health["active_primary_shards"] == 3, "{health}");
+            Ok(())
+        })
+        .await?;
+        let error = read_marked(client, "/shop/_count").await.unwrap_err();
+        assert!(error.to_string().contains(r#""status":503"#), "{error}");
+    }
+    cluster.start_stores().await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    for client in cluster.get_clients() {
+        assert_eq!(read_marked(client, "/shop/_count").await?.0["count"], 9);
+    }
+    Ok(())
+}
+
+async fn check_stale_reads(node_count: usize, extra_flags: &[&str]) -> Result<()> {
     let flags = [
         "--store-grace=2s",
         "--query-timeout=3s",
         "--stale-reads-without-store",
     ];
-    let (_directory, options) = create_options(node_count, &flags)?;
+    let (_directory, options) = create_options(node_count, &[&flags, extra_flags].concat())?;
     let mut cluster = Cluster::start(options).await?;
     start_with_rows(&cluster).await?;
     cluster.kill_stores().await?;
@@ -129,10 +162,20 @@ async fn check_stale_reads(node_count: usize) -> Result<()> {
 
 #[tokio::test]
 async fn cluster_answers_marked_reads_until_the_store_returns() -> Result<()> {
-    check_stale_reads(3).await
+    check_stale_reads(3, &[]).await
+}
+
+#[tokio::test]
+async fn cluster_that_trusts_voters_answers_marked_reads_after_the_grace() -> Result<()> {
+    check_stale_reads(3, &["--trust-voters"]).await
+}
+
+#[tokio::test]
+async fn cluster_answers_marked_reads_during_an_upgrade() -> Result<()> {
+    check_stale_reads(3, &["--test-max-cluster-version=4"]).await
 }
 
 #[tokio::test]
 async fn single_node_answers_marked_reads_until_the_store_returns() -> Result<()> {
-    check_stale_reads(1).await
+    check_stale_reads(1, &[]).await
 }

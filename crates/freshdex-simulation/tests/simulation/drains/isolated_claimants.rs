@@ -7,7 +7,8 @@ use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::sleep;
 
 use super::{LOSS, MILLISECOND, SEED_COUNT, create_topology};
-use crate::{Fixture, SECOND, run_directed};
+use crate::each_confirmation::run_directed;
+use crate::{Fixture, SECOND};
 
 /// Longer than any claim takes, and shorter than a minority waits.
 const CLAIM_DELAY: Duration = Duration::from_millis(1300);

@@ -10,6 +10,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{FAULT_DURATION, SEED_COUNT};
+use crate::each_confirmation::create_voter_config;
 use crate::{SECOND, assert_seeds_pass};
 
 /// Runs `scenario` on 3 nodes that each own a shard with unflushed writes.
@@ -103,7 +104,7 @@ fn equally_slow_final_flushes_replace_no_owner_and_make_no_node_unhealthy() {
 #[test]
 #[should_panic(expected = "a write failed during the split")]
 fn known_issue_takeover_on_a_slow_store_takes_longer_than_the_final_flush() {
-    run_with_unflushed_writes(create_node_config(), async |seed, workload| {
+    run_with_unflushed_writes(create_voter_config(), async |seed, workload| {
         let (cluster, slow_machine) = (&workload.cluster, seed as usize % 3);
         cluster.store.add_rule(FAULT_DURATION, move |request| {
             let is_slow_upload = request.machine == slow_machine

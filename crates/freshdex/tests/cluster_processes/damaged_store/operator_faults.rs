@@ -122,7 +122,7 @@ async fn node_opens_a_new_index_after_its_cache_directory_was_removed() -> Resul
 
 #[tokio::test]
 async fn coordinator_does_not_resign_while_only_the_endpoint_of_its_lease_fails() -> Result<()> {
-    let (_directory, mut options) = create_options(3, &["--store-grace=60s"])?;
+    let (_directory, mut options) = create_options(3, &["--store-grace=60s", "--trust-voters"])?;
     options.store_count = 4;
     options.minio_binary = None;
     let cluster = Cluster::start(options).await?;
