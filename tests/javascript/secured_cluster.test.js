@@ -27,7 +27,7 @@ openssl pkey -in node.key -pubout -out pinned.pem
 wait_for_log 'reloaded the certificate'
 echo "after the reload: $(get_status "$former_key") $(get_status "$read_key")"
 mv api-keys valid-keys; mv node.crt valid.crt
-touch api-keys node.crt
+(cat valid-keys; echo mistake) > api-keys; touch node.crt
 kill -HUP "\${node_pids[0]}"
 wait_for_log 'keeping the previous certificate'
 echo "after invalid files: $(get_status "$former_key") $(get_status "$read_key")"

@@ -1,20 +1,12 @@
-"""Requests of client libraries and frameworks that OpenSearch answers, and the revocation of a client's key."""
+"""Requests of client libraries and frameworks that OpenSearch answers."""
 
-import http.client
-import signal
-import tempfile
-import time
-import unittest
 from contextlib import closing
-from pathlib import Path
 
 from opensearchpy import Index, OpenSearch, RequestError, analyzer
 
 from expected_failure import check_promise, expect_failure
-from node_test_case import SharedNodeTestCase, list_ids, run_node
+from node_test_case import SharedNodeTestCase, list_ids
 from servers import Json
-
-RELOAD_TIMEOUT_SECONDS = 3
 
 
 class FrameworkTest(SharedNodeTestCase):
@@ -52,25 +44,3 @@ class FrameworkTest(SharedNodeTestCase):
     @expect_failure
     def test_searchkit_searches_facet_for_ampersand(self) -> None:
         self.send_search({"aggs": {"tags": {"terms": {"field": "tags", "include": "H&.*"}}}})
-
-
-class KeyFileTest(unittest.TestCase):
-    @expect_failure
-    def test_last_key_of_file_is_revoked(self) -> None:
-        secret = "tenant-secret-0123456789abcdef"
-        key_path = Path(self.enterContext(tempfile.TemporaryDirectory()), "keys")
-        key_path.write_text(f"read:{secret}\n")
-        node = self.enterContext(run_node([f"--api-key-file={key_path}", "--api-key=admin:operator-0123456789abcdef"]))
-
-        def fetch_status() -> int:
-            with closing(http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=120)) as connection:
-                connection.request("GET", "/", headers={"Authorization": f"Bearer {secret}"})
-                return connection.getresponse().status
-
-        self.assertEqual(fetch_status(), 200)
-        key_path.write_text("# No tenant is left.\n")
-        node.process.send_signal(signal.SIGHUP)
-        deadline = time.monotonic() + RELOAD_TIMEOUT_SECONDS
-        while fetch_status() == 200 and time.monotonic() < deadline:
-            time.sleep(0.1)
-        check_promise(fetch_status(), 401)

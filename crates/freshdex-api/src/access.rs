@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use freshdex_runtime::TenantId;
@@ -37,62 +37,59 @@ pub struct Grant {
 }
 
 pub struct AccessPolicy {
-    keys: Vec<(Grant, Secret)>,
+    /// `None` accepts any request. A list that a reload has emptied accepts none.
+    keys: Option<Vec<(Grant, Secret)>>,
     /// `None` accepts any `Host`.
     allowed_hosts: Option<Vec<String>>,
 }
 
 impl AccessPolicy {
     pub fn new(args: &ApiArgs, listen_address: SocketAddr) -> anyhow::Result<Self> {
-        let mut keys = Vec::new();
+        let (policy, key_errors) = Self::load_valid_keys(args, listen_address)?;
+        key_errors.into_iter().next().map_or(Ok(policy), Err)
+    }
+
+    /// Omits each invalid key of the file, and returns an error for it and for the lack of any key.
+    pub fn load_valid_keys(
+        args: &ApiArgs,
+        listen_address: SocketAddr,
+    ) -> anyhow::Result<(Self, Vec<anyhow::Error>)> {
+        let mut keys = KeyList::default();
         for (index, Secret(text)) in args.api_keys.iter().enumerate() {
-            keys.push(
-                parse_key(text)
-                    .with_context(|| format!("--api-key number {} is invalid", index + 1))?,
-            );
+            keys.add_key(text)
+                .with_context(|| format!("--api-key number {} is invalid", index + 1))?;
         }
+        let mut key_errors = Vec::new();
         if let Some(path) = &args.api_key_file {
             let description = format!("--api-key-file {}", path.display());
-            let text = std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read {description}"))?;
-            for (index, line) in text
-                .trim_start_matches('\u{feff}')
-                .lines()
-                .map(str::trim)
-                .enumerate()
-            {
-                if !line.is_empty() && !line.starts_with('#') {
-                    keys.push(
-                        parse_key(line)
-                            .with_context(|| format!("line {} of {description}", index + 1))?,
-                    );
+            let content =
+                std::fs::read(path).with_context(|| format!("cannot read {description}"))?;
+            let text = String::from_utf8_lossy(&content);
+            let lines = text.trim_start_matches('\u{feff}').lines();
+            for (line, number) in lines.map(remove_comment).zip(1..) {
+                if !line.is_empty()
+                    && let Err(error) = keys.add_key(line)
+                {
+                    key_errors.push(error.context(format!("line {number} of {description}")));
                 }
             }
-            ensure!(
-                keys.len() > args.api_keys.len(),
-                "{description} contains no key"
-            );
+            if keys.keys.is_empty() {
+                key_errors.push(anyhow!("{description} contains no key"));
+            }
         }
-        let mut restricted_secrets = HashMap::new();
-        for (grant, Secret(secret)) in &keys {
-            let is_restricted = grant.indexes.is_restricted();
-            ensure!(
-                (restricted_secrets.insert(secret, is_restricted))
-                    .is_none_or(|was_restricted| !was_restricted && !is_restricted),
-                "the secret of a key with index patterns must not occur in another key"
-            );
-        }
+        let requires_key = !keys.keys.is_empty() || args.api_key_file.is_some();
         let is_loopback = listen_address.ip().to_canonical().is_loopback();
         ensure!(
-            is_loopback || !keys.is_empty() || args.allow_unauthenticated,
+            is_loopback || requires_key || args.allow_unauthenticated,
             "listen address {listen_address} is not a loopback address: set --api-key-file or FRESHDEX_API_KEYS, or \
              opt out with --allow-unauthenticated"
         );
-        let checks_host = (is_loopback && keys.is_empty()) || !args.allowed_hosts.is_empty();
-        Ok(Self {
-            keys,
+        let checks_host = (is_loopback && !requires_key) || !args.allowed_hosts.is_empty();
+        let policy = Self {
+            keys: requires_key.then_some(keys.keys),
             allowed_hosts: checks_host.then(|| args.allowed_hosts.clone()),
-        })
+        };
+        Ok((policy, key_errors))
     }
 
     /// Refuses a request that a page of another origin caused. A link may open a page if `is_page`.
@@ -124,29 +121,61 @@ impl AccessPolicy {
         &self,
         head: &RequestHead<'_>,
     ) -> Result<(Grant, TenantId), ApiError> {
-        if self.keys.is_empty() {
+        let Some(keys) = &self.keys else {
             let grant = Grant {
                 role: Role::Admin,
                 indexes: IndexPermission::default(),
             };
             return Ok((grant, 0));
-        }
+        };
         let secret = head
             .authorization
             .and_then(parse_authorization)
             .unwrap_or_default();
-        let matching_keys = self
-            .keys
+        let matching_keys = keys
             .iter()
             .zip(1..)
             .filter(|((_, Secret(key)), _)| key.as_bytes().ct_eq(&secret).into());
         let key = matching_keys.max_by_key(|((grant, _), number)| (grant.role, *number));
-        key.map(|((grant, _), number)| (grant.clone(), number)).ok_or_else(|| {
-            let reason =
-                "missing or invalid API key: send it as a Bearer token or as the Basic password";
-            ApiError::new(StatusCode::UNAUTHORIZED, "security_exception", reason)
-        })
+        let reason =
+            "missing or invalid API key: send it as a Bearer token or as the Basic password";
+        key.map(|((grant, _), number)| (grant.clone(), number))
+            .ok_or_else(|| create_unauthorized_error(reason))
     }
+}
+
+#[derive(Default)]
+struct KeyList {
+    keys: Vec<(Grant, Secret)>,
+    /// Whether the keys with each secret have index patterns.
+    restricted_secrets: HashMap<String, bool>,
+}
+
+impl KeyList {
+    fn add_key(&mut self, text: &str) -> anyhow::Result<()> {
+        let (grant, secret) = parse_key(text)?;
+        let is_restricted = grant.indexes.is_restricted();
+        ensure!(
+            (self.restricted_secrets.get(&secret.0))
+                .is_none_or(|was_restricted| !was_restricted && !is_restricted),
+            "the secret of a key with index patterns must not occur in another key"
+        );
+        (self.restricted_secrets).insert(secret.0.clone(), is_restricted);
+        self.keys.push((grant, secret));
+        Ok(())
+    }
+}
+
+/// A secret can contain `#`, so a comment starts the line or follows whitespace.
+fn remove_comment(line: &str) -> &str {
+    let is_comment = |start: &usize| *start == 0 || line[..*start].ends_with(char::is_whitespace);
+    let mut starts = line.match_indices('#').map(|(start, _)| start);
+    line[..starts.find(is_comment).unwrap_or(line.len())].trim()
+}
+
+/// A browser answers this error by asking for another key.
+pub(crate) fn create_unauthorized_error(reason: &str) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "security_exception", reason)
 }
 
 /// Fails unless `role` includes `required_role`.

@@ -55,12 +55,16 @@ impl Credentials {
         })
     }
 
-    /// An invalid file changes nothing. A certificate that is being replaced does not delay the removal of a key.
+    /// No mistake in the key file, and no certificate that is being replaced, delays the removal of a key. An unreadable
+    /// key file or an invalid certificate changes nothing.
     pub fn reload_files(&self) {
         if self.args.api_key_file.is_some() {
-            match AccessPolicy::new(&self.args, self.listen_address) {
-                Ok(policy) => {
+            match AccessPolicy::load_valid_keys(&self.args, self.listen_address) {
+                Ok((policy, key_errors)) => {
                     self.access_policy.store(Arc::new(policy));
+                    for error in key_errors {
+                        tracing::error!("accepting only the valid API keys: {error:#}");
+                    }
                     tracing::info!("reloaded the API keys");
                 }
                 Err(error) => tracing::error!("keeping the previous API keys: {error:#}"),
