@@ -2,49 +2,83 @@
 //!
 //! `object_store` refreshes them five minutes before they expire, under a lock that every request waits for. A slow
 //! refresh would thus stop the WAL and outlast the coordinator's lease.
+//!
+//! It measures that time on a clock that stops while the machine is suspended, and knows of no revocation. Its cache is
+//! therefore replaced when the store rejects a request.
 
-use std::fmt::Debug;
+use std::fmt::{self, Debug};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::CredentialProvider;
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 
 /// The source answers from its own cache until a refresh is due.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
-type Source<C> = Arc<dyn CredentialProvider<Credential = C>>;
+/// The least time between two renewals. The store also rejects a request for lack of a permission.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Debug)]
+type Source<C> = Arc<dyn CredentialProvider<Credential = C>>;
+type SourceFactory<C> = Arc<dyn Fn() -> object_store::Result<Source<C>> + Send + Sync>;
+
+/// Notified when the store rejects a request's credentials.
+pub(super) type RejectionSignal = Arc<Notify>;
+
 pub(super) struct PrefetchedCredentials<C> {
     source: Source<C>,
+    create_source: SourceFactory<C>,
+    rejections: RejectionSignal,
     runtime: Handle,
     current: OnceCell<watch::Receiver<Arc<C>>>,
 }
 
+impl<C> Debug for PrefetchedCredentials<C> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PrefetchedCredentials")
+    }
+}
+
 impl<C: Debug + Send + Sync + 'static> PrefetchedCredentials<C> {
-    /// Does not use `source` before the first request.
-    pub(super) fn wrap_source(source: &Source<C>) -> Source<C> {
-        Arc::new(Self {
-            source: source.clone(),
+    /// Does not use a source before the first request. Each source of `create_source` must start with an empty cache.
+    pub(super) fn wrap_source(
+        rejections: &RejectionSignal,
+        create_source: impl Fn() -> object_store::Result<Source<C>> + Send + Sync + 'static,
+    ) -> object_store::Result<Source<C>> {
+        Ok(Arc::new(Self {
+            source: create_source()?,
+            create_source: Arc::new(create_source),
+            rejections: rejections.clone(),
             runtime: Handle::current(),
             current: OnceCell::new(),
-        })
+        }))
     }
 
     async fn start_polling(&self) -> object_store::Result<watch::Receiver<Arc<C>>> {
         let (sender, receiver) = watch::channel(self.source.get_credential().await?);
-        let source = self.source.clone();
+        let (mut source, create_source) = (self.source.clone(), self.create_source.clone());
+        let rejections = self.rejections.clone();
         self.runtime.spawn(async move {
             while !sender.is_closed() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                match source.get_credential().await {
+                let rejection = tokio::time::timeout(POLL_INTERVAL, rejections.notified());
+                let is_rejected = rejection.await.is_ok();
+                let refresh = async {
+                    if is_rejected {
+                        let create_source = create_source.clone();
+                        source = tokio::task::spawn_blocking(move || create_source()).await??;
+                    }
+                    anyhow::Ok(source.get_credential().await?)
+                };
+                match refresh.await {
                     Ok(credential) => drop(sender.send(credential)),
                     Err(error) => {
                         tracing::warn!(%error, "cannot refresh the store's credentials; retrying")
                     }
+                }
+                if is_rejected {
+                    tokio::time::sleep(MIN_RENEWAL_INTERVAL).await;
                 }
             }
         });
@@ -67,6 +101,7 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use futures::FutureExt;
+    use object_store::StaticCredentialProvider;
     use object_store::aws::AwsCredential;
 
     use super::*;
@@ -93,8 +128,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn request_does_not_wait_for_a_slow_refresh() {
-        let source: Source<AwsCredential> = Arc::<SlowSource>::default();
-        let credentials = PrefetchedCredentials::wrap_source(&source);
+        let create_source = || Ok(Arc::<SlowSource>::default() as Source<AwsCredential>);
+        let credentials =
+            PrefetchedCredentials::wrap_source(&Arc::default(), create_source).unwrap();
         credentials.get_credential().await.unwrap();
         let get_at_once = || {
             credentials
@@ -107,5 +143,27 @@ mod tests {
         assert_eq!(get_at_once().key_id, "0");
         tokio::time::sleep(REFRESH_LATENCY).await;
         assert_eq!(get_at_once().key_id, "1");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rejections_renew_the_credentials_at_a_limited_rate() {
+        let (rejections, source_count) = (RejectionSignal::default(), AtomicU32::new(0));
+        let create_source = move || {
+            let credential = AwsCredential {
+                key_id: source_count.fetch_add(1, Relaxed).to_string(),
+                secret_key: String::new(),
+                token: None,
+            };
+            Ok(Arc::new(StaticCredentialProvider::new(credential)) as Source<AwsCredential>)
+        };
+        let credentials = PrefetchedCredentials::wrap_source(&rejections, create_source).unwrap();
+        credentials.get_credential().await.unwrap();
+        tokio::time::sleep(3 * POLL_INTERVAL).await;
+        assert_eq!(credentials.get_credential().await.unwrap().key_id, "0");
+        for _ in 0..15 {
+            rejections.notify_one();
+            tokio::time::sleep(MIN_RENEWAL_INTERVAL / 10).await;
+        }
+        assert_eq!(credentials.get_credential().await.unwrap().key_id, "2");
     }
 }

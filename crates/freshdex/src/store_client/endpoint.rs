@@ -7,6 +7,7 @@ use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
 
 use super::checksum::Checksum;
+use super::credentials::RejectionSignal;
 use super::location::StoreLocation;
 use super::provider::ClientBuilder;
 use super::transport::StoreConnector;
@@ -29,21 +30,28 @@ pub(super) struct Endpoint {
     pub location: StoreLocation,
     pub dialect: Dialect,
     pub validator: Arc<ResponseValidator>,
+    pub rejections: RejectionSignal,
 }
 
 impl Endpoint {
-    pub(super) fn new(builder: ClientBuilder, location: StoreLocation) -> Self {
+    pub(super) fn new(
+        builder: ClientBuilder,
+        location: StoreLocation,
+        rejections: RejectionSignal,
+    ) -> Self {
         Self {
             validator: Arc::new(ResponseValidator::new(location.provider)),
             builder,
             location,
             dialect: Dialect::default(),
+            rejections,
         }
     }
 
     /// Each call opens its own connections.
     pub(super) fn create_client(&self) -> Result<Arc<dyn ObjectStore>> {
-        let connector = StoreConnector::new(self.validator.clone(), self.dialect);
+        let connector = StoreConnector::new(self.validator.clone(), self.dialect)
+            .with_rejection_signal(self.rejections.clone());
         let client = (self.builder.clone())
             .build_client(&self.location.bucket, self.dialect, connector)
             .context("cannot configure the object store's client")?;

@@ -22,6 +22,7 @@ use freshdex_wal::Store;
 use freshdex_wal::store::StoreCounters;
 use object_store::ObjectStore;
 
+use self::credentials::RejectionSignal;
 use self::endpoint::Endpoint;
 use self::location::StoreLocation;
 use self::probe::ReadBackProbe;
@@ -77,11 +78,13 @@ impl ClientFactory {
         variables.retain(|(_, value)| !value.is_empty());
         let location = &options.store;
         let requires_keys = !options.store_endpoint.is_empty();
+        let rejections = RejectionSignal::default();
         let common = ClientBuilder::from_variables(
             location.provider,
             &location.bucket,
             &variables,
             requires_keys,
+            &rejections,
         )?;
         let mut builders = Vec::new();
         for url in &options.store_endpoint {
@@ -95,7 +98,7 @@ impl ClientFactory {
             builders.push(common);
         }
         let create_endpoint = |builder| {
-            let endpoint = Endpoint::new(builder, location.clone());
+            let endpoint = Endpoint::new(builder, location.clone(), rejections.clone());
             let validator = ResponseValidator::new(location.provider)
                 .with_probe(ReadBackProbe(endpoint.clone()));
             Endpoint {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum as S3Checksum};
 use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
 use super::checksum::{Checksum, ChecksumHeader};
-use super::credentials::PrefetchedCredentials;
+use super::credentials::{PrefetchedCredentials, RejectionSignal};
 use super::endpoint::Dialect;
 use super::location::Provider;
 use super::transport::StoreConnector;
@@ -17,6 +17,9 @@ use super::transport::StoreConnector;
 /// The longest request, which is the transfer of one 8 MiB chunk. Slow requests are hedged long before this.
 const REQUEST_TIMEOUT: &str = "60s";
 const R2_HOST_SUFFIX: &str = ".r2.cloudflarestorage.com";
+
+/// `object_store` requires a name even where no request uses one. No Azure account can have a hyphen in its name.
+const UNUSED_ACCOUNT_NAME: &str = "unused-account";
 
 /// Environment variables, by name and value.
 pub(super) type Variables = [(String, String)];
@@ -37,11 +40,12 @@ impl ClientBuilder {
         bucket: &str,
         variables: &Variables,
         requires_keys: bool,
+        rejections: &RejectionSignal,
     ) -> Result<Self> {
         match provider {
-            Provider::S3 => configure_s3(bucket, variables, requires_keys),
-            Provider::Azure => configure_azure(bucket, variables, requires_keys),
-            Provider::Google => configure_google(bucket, variables, requires_keys),
+            Provider::S3 => configure_s3(bucket, variables, requires_keys, rejections),
+            Provider::Azure => configure_azure(bucket, variables, requires_keys, rejections),
+            Provider::Google => configure_google(bucket, variables, requires_keys, rejections),
         }
     }
 
@@ -181,7 +185,12 @@ fn apply_variables<'a, Builder, Key: std::str::FromStr>(
     builder
 }
 
-fn configure_s3(bucket: &str, variables: &Variables, requires_keys: bool) -> Result<ClientBuilder> {
+fn configure_s3(
+    bucket: &str,
+    variables: &Variables,
+    requires_keys: bool,
+    rejections: &RejectionSignal,
+) -> Result<ClientBuilder> {
     use AmazonS3ConfigKey as Key;
     let builder = AmazonS3Builder::new()
         .with_retry(create_retry_config())
@@ -195,9 +204,11 @@ fn configure_s3(bucket: &str, variables: &Variables, requires_keys: bool) -> Res
             !requires_keys,
             "--store-endpoint needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         );
-        let client = (builder.clone().build()).context("cannot configure the S3 client")?;
-        builder =
-            builder.with_credentials(PrefetchedCredentials::wrap_source(client.credentials()));
+        let source_builder = builder.clone();
+        let create_source = move || Ok(source_builder.clone().build()?.credentials().clone());
+        let credentials = PrefetchedCredentials::wrap_source(rejections, create_source)
+            .context("cannot configure the S3 client")?;
+        builder = builder.with_credentials(credentials);
     }
     Ok(ClientBuilder::S3(builder.into()))
 }
@@ -244,6 +255,7 @@ fn configure_azure(
     container: &str,
     variables: &Variables,
     requires_keys: bool,
+    rejections: &RejectionSignal,
 ) -> Result<ClientBuilder> {
     use AzureConfigKey as Key;
     let builder = apply_azure_cli_variables(MicrosoftAzureBuilder::new(), variables)
@@ -271,12 +283,20 @@ fn configure_azure(
          AZURE_STORAGE_CONNECTION_STRING and AZURE_STORAGE_SAS_TOKEN, or those of a service principal, and uses no \
          managed identity"
     );
-    ensure!(
-        is_set(Key::AccountName),
-        "--store az:// needs the environment variable AZURE_STORAGE_ACCOUNT_NAME"
-    );
-    let client = (builder.clone().build()).context("cannot configure the Azure client")?;
-    let credentials = PrefetchedCredentials::wrap_source(client.credentials());
+    // The name is part of the default endpoint, and of a signature with the account's key.
+    let uses_account_name =
+        !has_keys || is_set(Key::AccessKey) || !(requires_keys || is_set(Key::Endpoint));
+    let builder = match is_set(Key::AccountName) {
+        true => builder,
+        false if uses_account_name => {
+            bail!("--store az:// needs the environment variable AZURE_STORAGE_ACCOUNT_NAME")
+        }
+        false => builder.with_account(UNUSED_ACCOUNT_NAME),
+    };
+    let source_builder = builder.clone();
+    let create_source = move || Ok(source_builder.clone().build()?.credentials().clone());
+    let credentials = PrefetchedCredentials::wrap_source(rejections, create_source)
+        .context("cannot configure the Azure client")?;
     let builder = builder.with_credentials(credentials.clone());
     Ok(ClientBuilder::Azure(builder.into(), credentials))
 }
@@ -285,6 +305,7 @@ fn configure_google(
     bucket: &str,
     variables: &Variables,
     requires_keys: bool,
+    rejections: &RejectionSignal,
 ) -> Result<ClientBuilder> {
     use GoogleConfigKey as Key;
     let builder = GoogleCloudStorageBuilder::new()
@@ -312,8 +333,10 @@ fn configure_google(
         "--store-endpoint needs one of the environment variables GOOGLE_APPLICATION_CREDENTIALS, \
          GOOGLE_SERVICE_ACCOUNT_KEY and GOOGLE_BEARER_TOKEN"
     );
-    let client = (builder.clone().build()).context("cannot configure the GCS client")?;
-    let credentials = PrefetchedCredentials::wrap_source(client.credentials());
+    let source_builder = builder.clone();
+    let create_source = move || Ok(source_builder.clone().build()?.credentials().clone());
+    let credentials = PrefetchedCredentials::wrap_source(rejections, create_source)
+        .context("cannot configure the GCS client")?;
     Ok(ClientBuilder::Google(
         builder.with_credentials(credentials).into(),
     ))

@@ -21,6 +21,7 @@ use object_store::client::{
 use serde::Deserialize;
 
 use super::checksum::Checksum;
+use super::credentials::RejectionSignal;
 use super::endpoint::Dialect;
 use super::http_client::build_http_client;
 use super::pacing::{PacedUploader, pace_download};
@@ -38,6 +39,8 @@ const RATE_LIMIT_STATUSES: [StatusCode; 2] = [
     StatusCode::TOO_MANY_REQUESTS,
     StatusCode::SERVICE_UNAVAILABLE,
 ];
+/// S3 sends these codes with status 400.
+const REJECTED_TOKEN_CODES: [&str; 3] = ["ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 const MAX_QUOTED_BODY_BYTES: usize = 512;
 
 /// How long a conditional PUT may continue after its caller has dropped it.
@@ -80,6 +83,7 @@ pub(super) struct StoreConnector {
     validator: Arc<ResponseValidator>,
     dialect: Dialect,
     azure_credentials: Option<AzureCredentialProvider>,
+    rejections: RejectionSignal,
 }
 
 impl StoreConnector {
@@ -88,7 +92,12 @@ impl StoreConnector {
             validator,
             dialect,
             azure_credentials: None,
+            rejections: RejectionSignal::default(),
         }
+    }
+
+    pub(super) fn with_rejection_signal(self, rejections: RejectionSignal) -> Self {
+        Self { rejections, ..self }
     }
 
     pub(super) fn with_azure_credentials(self, credentials: AzureCredentialProvider) -> Self {
@@ -254,6 +263,9 @@ impl HttpService for StoreService {
                 ))
             });
         }
+        if matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+            self.connector.rejections.notify_one();
+        }
         let is_rate_limited = is_probe && RATE_LIMIT_STATUSES.contains(&status);
         let is_refusal = is_rate_limited || REFUSAL_STATUSES.contains(&status);
         if !is_refusal && status != StatusCode::INTERNAL_SERVER_ERROR {
@@ -263,6 +275,9 @@ impl HttpService for StoreService {
         let body = body.bytes().await?;
         let document = quick_xml::de::from_reader::<_, ErrorDocument>(&body[..]);
         let code = document.map(|document| document.code).unwrap_or_default();
+        if REJECTED_TOKEN_CODES.contains(&code.as_str()) {
+            self.connector.rejections.notify_one();
+        }
         // Azurite answers 500 to a header that it does not implement.
         if code == validator.provider.get_absent_object_code()
             || !(is_refusal || code == "FeatureNotSupported")

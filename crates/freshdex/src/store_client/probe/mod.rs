@@ -24,7 +24,11 @@ pub(super) struct ReadBackProbe(pub Endpoint);
 impl ReadBackProbe {
     /// Returns whether the endpoint stores and returns a new object, with no request id in either response.
     pub(super) async fn is_store_without_request_ids(&self) -> Result<bool> {
-        let endpoint = Endpoint::new(self.0.builder.clone(), self.0.location.clone());
+        let endpoint = Endpoint::new(
+            self.0.builder.clone(),
+            self.0.location.clone(),
+            self.0.rejections.clone(),
+        );
         let client = endpoint.create_client()?;
         let path = ProbeObjects::default().create_path();
         let content = rand::random::<u64>().to_string();
