@@ -58,6 +58,8 @@ pub(super) struct FlushMeter {
     samples: VecDeque<FlushSample>,
     /// The start time and the size.
     running_flush: Option<(Time, u64)>,
+    /// When the running installation of a manifest has started. It uses the flushes' threads, and the next flush waits for it.
+    installation_time: Option<Time>,
     last_backlog_time: Option<Time>,
 }
 
@@ -72,6 +74,14 @@ impl FlushMeter {
         if self.samples.len() > RETAINED_FLUSH_COUNT {
             self.samples.pop_front();
         }
+    }
+
+    pub(super) fn start_installation(&mut self, now: Time) {
+        self.installation_time = Some(now);
+    }
+
+    pub(super) fn finish_installation(&mut self) {
+        self.installation_time = None;
     }
 
     fn has_recent_backlog(&self, now: Time) -> bool {
@@ -97,7 +107,12 @@ impl FlushMeter {
         };
         let mut samples = Vec::from_iter(self.samples.iter().copied());
         let finished = compute_mean(&samples);
-        samples.extend(self.find_running_sample(now));
+        let find_installation_sample = || {
+            let last = self.samples.back()?;
+            let duration = last.duration + now.saturating_sub(self.installation_time?);
+            Some(FlushSample { duration, ..*last })
+        };
+        samples.extend((self.find_running_sample(now)).or_else(find_installation_sample));
         let get_cost = |mean: &FlushSample| mean.duration.as_secs_f64() / mean.size_bytes as f64;
         (finished.into_iter().chain(compute_mean(&samples)))
             .max_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))

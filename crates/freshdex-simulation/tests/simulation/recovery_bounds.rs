@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,7 @@ use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::{Fixture, SECOND, Topology, assert_seeds_pass, run_directed};
@@ -349,8 +351,12 @@ fn owner_with_slow_flushes_loses_its_shard_before_it_exerts_pressure() {
 }
 
 /// Slows the flushes of the first shard's owner, or of all nodes, so that no request and no probe exceeds its timeout.
-/// Returns whether a shard has changed its owner.
-fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> {
+/// With `starts_at_commit`, that begins during the owner's PUT of a manifest. Returns whether a shard has changed its owner.
+fn has_new_owner_after_slow_flushes(
+    seed: u64,
+    is_shared: bool,
+    starts_at_commit: bool,
+) -> Result<bool> {
     let config = NodeConfig {
         freeze_interval: NodeConfig::default().freeze_interval,
         freeze_bytes: LOAD_BYTES_PER_SECOND as u64 / 2,
@@ -369,6 +375,19 @@ fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> 
         let load_duration = if is_shared { 35 * SECOND } else { 60 * SECOND };
         let slow_down = async {
             sleep(8 * SECOND).await;
+            if starts_at_commit {
+                let (owner, commit) = (index.owner, Arc::new(Notify::new()));
+                let rule_commit = commit.clone();
+                cluster.store.add_rule(load_duration, move |request| {
+                    if (request.machine, request.method, request.object_kind)
+                        == (owner, Method::Put, ObjectKind::Manifest)
+                    {
+                        rule_commit.notify_one();
+                    }
+                    None
+                });
+                commit.notified().await;
+            }
             for node in cluster.list_gateways() {
                 if is_shared || node.process.machine == index.owner {
                     node.process.set_pool_delay(
@@ -395,7 +414,15 @@ fn has_new_owner_after_slow_flushes(seed: u64, is_shared: bool) -> Result<bool> 
 #[test]
 fn owner_with_starved_flushes_loses_its_shard_before_a_write_is_delayed() {
     assert_seeds_pass(4, |seed| {
-        ensure!(has_new_owner_after_slow_flushes(seed, false)?);
+        ensure!(has_new_owner_after_slow_flushes(seed, false, false)?);
+        Ok(())
+    });
+}
+
+#[test]
+fn owner_that_starves_while_it_installs_a_manifest_loses_its_shard() {
+    assert_seeds_pass(4, |seed| {
+        ensure!(has_new_owner_after_slow_flushes(seed, false, true)?);
         Ok(())
     });
 }
@@ -403,7 +430,7 @@ fn owner_with_starved_flushes_loses_its_shard_before_a_write_is_delayed() {
 #[test]
 fn equally_starved_flushes_replace_no_owner() {
     assert_seeds_pass(4, |seed| {
-        ensure!(!has_new_owner_after_slow_flushes(seed, true)?);
+        ensure!(!has_new_owner_after_slow_flushes(seed, true, false)?);
         Ok(())
     });
 }

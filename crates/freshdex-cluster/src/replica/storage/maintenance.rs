@@ -552,10 +552,12 @@ impl Maintainer<'_> {
                 Error::internal("the shard is opened again, to free space in the cache directory");
             return Err(ReplicaEvent::CacheCorrupt(error));
         }
+        (storage.signals.lock().flush_meter).start_installation(host.runtime.get_time());
         storage
             .install_manifest(host, value)
             .await
             .map_err(ReplicaEvent::Failed)?;
+        storage.signals.lock().flush_meter.finish_installation();
         self.events.send_event(ReplicaEvent::ManifestInstalled);
         Ok(())
     }
