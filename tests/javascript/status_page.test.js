@@ -258,28 +258,20 @@ test("narrow page shows the whole name of an index", async (context) => {
   assert.equal(isCut, false);
 });
 
-/** Declares a test of an open bug. `checkPromise` returns whether the promise holds, and a failed set-up throws. */
-function expectFailure(name, checkPromise) {
-  test(`known issue: ${name}`, async (context) => {
-    assert.equal(
-      await checkPromise(context),
-      false,
-      "the test passes: make it a regular one, and remove its known issue",
-    );
-  });
-}
-
-expectFailure("page shows that an index is closed", async (context) => {
+test("page shows that an index is closed", async (context) => {
   const { page, client, waitForText } = await openPage(context);
   await createIndex(client);
   await client.indices.close({ index });
   // The poll that shows the later index has also seen the closing.
   await client.indices.create({ index: "later" });
   await waitForText("#indexes tr", /^later/);
-  return /close/.test(await page.locator("#indexes").textContent());
+  await waitForText("#indexes tr", /^shopclosed30/);
+  await waitForText("#shards tr", /^shop0closed/);
+  await client.indices.open({ index });
+  await waitForText("#indexes tr", /^shopgreen36/);
 });
 
-expectFailure("page does not say that reads fail while they succeed without the store", async (context) => {
+test("page does not say that reads fail while they succeed without the store", async (context) => {
   const environment = { FRESHDEX_STORE_GRACE: "5m", FRESHDEX_TRUST_VOTERS: "true" };
   const { page, client, openedNode, store, waitForText } = await openPage(context, environment);
   await createIndex(client);
@@ -290,13 +282,13 @@ expectFailure("page does not say that reads fail while they succeed without the 
     const text = await page.locator("#problems").textContent();
     const { body } = await new Client({ node: openedNode.url, requestTimeout: TIMEOUT_MILLIS }).count({ index });
     assert.equal(body.count, ROW_COUNT);
-    return !/Reads and writes through this node fail/.test(text);
+    assert.doesNotMatch(text, /No coordinator|through this node fail/);
   } finally {
     process.kill(store.pid, "SIGCONT");
   }
 });
 
-expectFailure("figures stay in view beside the shards of a lost node", async (context) => {
+test("figures stay in view beside the shards of a lost node", async (context) => {
   const { page, client, otherNode, waitForText } = await openPage(context);
   for (let number = 0; number < 30; number++) {
     await client.indices.create({ index: `marketplace-${number}`, body: { settings: { number_of_shards: 3 } } });
@@ -304,10 +296,11 @@ expectFailure("figures stay in view beside the shards of a lost node", async (co
   await client.cluster.health({ wait_for_status: "green" });
   process.kill(otherNode.pid, "SIGKILL");
   await waitForText("#nodes tr:has(.lost)", "had shards");
-  return page.locator(".scroll:has(#nodes)").evaluate((container) => container.scrollWidth <= container.clientWidth);
+  const container = page.locator(".scroll:has(#nodes)");
+  assert.equal(await container.evaluate(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth), 0);
 });
 
-expectFailure("key with index patterns gets a page or a new sign-in", async (context) => {
+test("key with index patterns gets a new sign-in", async (context) => {
   const [adminSecret, tenantSecret] = ["admin-0123456789abcdef", "tenant-0123456789abcdef"];
   const keys = `admin:${adminSecret},read[shop-*]:${tenantSecret}`;
   const { nodes } = await startCluster(context, {
@@ -319,5 +312,6 @@ expectFailure("key with index patterns gets a page or a new sign-in", async (con
   };
   assert.equal((await fetchPage(adminSecret)).status, 200);
   const response = await fetchPage(tenantSecret);
-  return response.status === 401 || response.headers.get("Content-Type").includes("text/html");
+  assert.equal(response.status, 401);
+  assert.match(response.headers.get("WWW-Authenticate"), /^Basic/);
 });

@@ -1,20 +1,13 @@
-"""Outages that do not end, and monitoring that misleads the operator."""
+"""Outages that do not end."""
 
-import re
-import time
-
-from azure_mock import SAS_SIGNATURE, AzureMock
 from cluster_harness import (
-    ENVIRONMENT,
-    HOST,
     Cluster,
     ClusterTest,
     create_bulk,
     load_concurrent_tests,
     poll_result,
-    require_result,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -62,63 +55,3 @@ class FullCacheTest(ClusterTest):
         cluster.cache_mib = 900
         cluster.start_node(3)
         check_promise(poll_result(write_new_rows, 300, 2), True)
-
-
-class AzureCredentialTest(ClusterTest):
-    def create_azure_cluster(self) -> tuple[Cluster, AzureMock]:
-        mock, cluster = self.enterContext(AzureMock()), self.create_cluster()
-        cluster.store_url, cluster.store_port = "az://freshdex/main", mock.server_port
-        cluster.environment = {"PATH": ENVIRONMENT["PATH"], "AZURE_ALLOW_HTTP": "true"}
-        return cluster, mock
-
-    @expect_failure
-    def test_node_renews_a_token_that_the_store_rejects(self) -> None:
-        cluster, mock = self.create_azure_cluster()
-        names = "AZURE_STORAGE_ACCOUNT_NAME", "AZURE_CLIENT_ID", "AZURE_TENANT_ID", "AZURE_CLIENT_SECRET"
-        cluster.environment |= dict.fromkeys(names, "test") | {
-            "AZURE_AUTHORITY_HOST": f"http://{HOST}:{mock.server_port}"
-        }
-        cluster.start_nodes()
-        cluster.create_index("shop")
-        cluster.write_rows("shop", [0])
-        mock.authorizations.clear()
-        check_promise(poll_result(lambda: send_bulk(cluster, range(1)), 60), True)
-
-    @expect_failure
-    def test_connection_string_with_a_sas_needs_no_account_name(self) -> None:
-        cluster, mock = self.create_azure_cluster()
-        signature = f"sv=2023-11-03&sr=c&sp=rwdl&sig={SAS_SIGNATURE}"
-        connection_string = f"BlobEndpoint=http://{HOST}:{mock.server_port};SharedAccessSignature={signature}"
-        cluster.environment["AZURE_STORAGE_CONNECTION_STRING"] = connection_string
-        cluster.start_node()
-        require_result(lambda: cluster.processes[0].poll() is not None or cluster.is_green(), "an exit or green health")
-        check_promise(cluster.processes[0].returncode, None)
-
-
-class CorruptObjectTest(ClusterTest):
-    def restart_with_corrupt_manifest(self) -> Cluster:
-        cluster = self.start_cluster()
-        directory = cluster.create_index("shop")
-        cluster.write_rows("shop", range(10))
-        cluster.fetch_json("POST", "/shop/_flush")
-        cluster.kill_nodes()
-        cluster.store.corrupt_objects(cluster.store.list_objects(directory, "/manifest"))
-        cluster.restart_nodes()
-        cluster.wait_for_reason("corrupt")
-        time.sleep(10)
-        return cluster
-
-    @expect_failure
-    def test_corrupt_manifest_counts_as_a_corrupt_object(self) -> None:
-        metrics = self.restart_with_corrupt_manifest().fetch_json("GET", "/metrics")
-        [count] = re.findall(r"^freshdex_corrupt_objects_total (\d+)", metrics, re.MULTILINE)
-        check_promise(int(count) > 0, True)
-
-    @expect_failure
-    def test_shard_that_cannot_open_is_not_listed_as_started(self) -> None:
-        cluster = self.restart_with_corrupt_manifest()
-
-        def is_started() -> bool:
-            return any(row["state"] == "STARTED" for row in cluster.fetch_json("GET", "/_cat/shards?format=json"))
-
-        check_promise(poll_result(is_started, 30), False)

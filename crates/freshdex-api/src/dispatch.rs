@@ -9,7 +9,7 @@ use freshdex_flow::MemoryQuota;
 use freshdex_runtime::ClientContext;
 use http::StatusCode;
 
-use crate::access::{Grant, check_role, create_forbidden_error};
+use crate::access::{Grant, check_role, create_forbidden_error, create_unauthorized_error};
 use crate::admission::{ReadAdmission, ReadPermit};
 use crate::body::discard_body;
 use crate::budget::{check_overdraft, force_reservation, reserve_response};
@@ -90,9 +90,11 @@ impl Api {
         trace.class = RequestClass::from_endpoint(endpoint);
         check_role(role, endpoint.get_required_role())?;
         if indexes.is_restricted() && !endpoint.applies_index_patterns() {
-            return Err(create_forbidden_error(
-                "the request needs a key without index patterns".to_owned(),
-            ));
+            let reason = "the request needs a key without index patterns";
+            return Err(match is_page {
+                true => create_unauthorized_error(reason),
+                false => create_forbidden_error(reason.to_owned()),
+            });
         }
 
         let parameters = Parameters::parse_query(head.query, endpoint, head.path)?;

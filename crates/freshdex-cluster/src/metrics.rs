@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshdex_runtime::{Runtime, Time};
+use freshdex_wal::envelope::get_corrupt_object_count;
 use freshdex_wal::store::StoreCounters;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
@@ -167,6 +168,9 @@ impl Metrics {
         for (name, value) in own_counters.chain(store_counters) {
             counters.insert(name.to_owned(), value.load(Relaxed));
         }
+        // The node counts only table files and the cluster state itself.
+        (counters.entry(<&str>::from(Counter::CorruptObjects).to_owned()))
+            .and_modify(|count| *count += get_corrupt_object_count());
         for (stage, totals) in Stage::iter().zip(&self.stages) {
             counters.insert(
                 format!("stage_requests_{stage}"),

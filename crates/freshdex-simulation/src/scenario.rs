@@ -154,8 +154,8 @@ async fn run_scenario(
             .into_iter()
             .map(|(name, count)| (name.to_owned(), count)),
     );
-    // CPU time is the one counter that the seed does not fix.
-    counters.retain(|name, _| !name.contains("cpu"));
+    // The seed fixes neither CPU time nor the count of corrupt objects, which all seeds of a process share.
+    counters.retain(|name, _| !name.contains("cpu") && name != "corrupt_objects");
     for (name, calls) in [
         ("writes", history.summarize_writes()),
         ("reads", history.summarize_reads()),

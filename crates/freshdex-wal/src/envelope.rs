@@ -1,11 +1,26 @@
 //! The framing of every stored object except table files: `magic:[u8; 4] format_version:u32 crc32:u32 body`.
 
+use std::fmt::Display;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::{Buf, Bytes};
 use freshdex_core::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub const HEADER_BYTES: usize = 12;
+
+static CORRUPT_OBJECT_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how often this process has decoded a corrupt object of any kind.
+pub fn get_corrupt_object_count() -> u64 {
+    CORRUPT_OBJECT_COUNT.load(Relaxed)
+}
+
+fn report_corrupt_object(path: &str, cause: impl Display) -> Error {
+    CORRUPT_OBJECT_COUNT.fetch_add(1, Relaxed);
+    Error::internal(format!("object {path} is corrupt: {cause}"))
+}
 
 /// One kind of stored object.
 #[derive(Clone, Copy)]
@@ -36,17 +51,14 @@ impl Format {
     /// Returns the body of the object at `path` after checking its header.
     pub fn open_object(self, path: &str, object: &Bytes) -> Result<Bytes> {
         let ([magic, version, checksum, ..], _) = object.as_chunks::<4>() else {
-            return Err(Error::internal(format!(
-                "object {path} is corrupt: it has only {} bytes",
-                object.len()
-            )));
+            let cause = format!("it has only {} bytes", object.len());
+            return Err(report_corrupt_object(path, cause));
         };
         let version = u32::from_le_bytes(*version);
         let body = object.slice(HEADER_BYTES..);
         if *magic != self.magic || u32::from_le_bytes(*checksum) != crc32fast::hash(&body) {
-            return Err(Error::internal(format!(
-                "object {path} is corrupt: its magic number or checksum is wrong"
-            )));
+            let cause = "its magic number or checksum is wrong";
+            return Err(report_corrupt_object(path, cause));
         }
         if !(1..=self.version).contains(&version) {
             let supported_version = self.version;
@@ -81,7 +93,7 @@ pub trait Record: Serialize + DeserializeOwned {
 
     fn decode_record(path: &str, object: &Bytes) -> Result<Self> {
         serde_json::from_slice(&Self::FORMAT.open_object(path, object)?)
-            .map_err(|error| Error::internal(format!("object {path} is corrupt: {error}")))
+            .map_err(|error| report_corrupt_object(path, error))
     }
 }
 

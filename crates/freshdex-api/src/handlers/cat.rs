@@ -213,10 +213,12 @@ fn create_shard_rows(
     shard: &ShardStatus,
     size_unit: Option<usize>,
 ) -> impl Iterator<Item = Vec<String>> {
-    let owner = shard
-        .owner
-        .as_deref()
-        .map_or(("p", "UNASSIGNED", ""), |node| ("p", "STARTED", node));
+    let owner_state = match shard.health {
+        _ if shard.owner.is_none() || shard.has_failed_owner => "UNASSIGNED",
+        Health::Red => "INITIALIZING",
+        Health::Yellow | Health::Green => "STARTED",
+    };
+    let owner = ("p", owner_state, shard.owner.as_deref().unwrap_or_default());
     let standbys = shard
         .standbys
         .iter()

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use freshdex_core::Error;
 use freshdex_core::catalog::{list_required_patterns, matches_name, select_names};
 use freshdex_core::service::{ClusterStatus, Health, Index, NodeState};
+use futures::FutureExt;
 use http::StatusCode;
 use serde::Serialize;
 use serde_json::json;
@@ -325,9 +326,17 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
 }
 
 pub async fn get_shards(request: &Request<'_>) -> Result<Response, ApiError> {
-    Ok(create_json_response(&json!(
-        request.api.service.get_cluster_status().await?
-    )))
+    let service = &request.api.service;
+    let status = service.get_cluster_status().await?;
+    let names = BTreeSet::from_iter(status.shards.iter().map(|shard| &shard.index));
+    // The node's last catalog needs no store. A lookup that waits is of an index that it lacks.
+    let is_closed = |name: &&String| {
+        let index = service.find_cached_index(name).now_or_never();
+        matches!(index, Some(Ok(index)) if index.definition.is_closed)
+    };
+    let mut body = json!(status);
+    body["closed_indexes"] = json!(Vec::from_iter(names.into_iter().filter(is_closed)));
+    Ok(create_json_response(&body))
 }
 
 pub async fn set_merges_paused(

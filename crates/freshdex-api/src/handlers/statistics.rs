@@ -52,7 +52,9 @@ pub(super) async fn read_shards(
     }
     join_all(shards.cloned().map(|mut shard| async move {
         let tiers = service.read_shard_tiers(index, shard.shard).await;
-        shard.has_unknown_sizes &= tiers.is_none();
+        // An owner that cannot read the log has only the flushed rows.
+        shard.has_unknown_sizes =
+            shard.has_failed_owner || (shard.has_unknown_sizes && tiers.is_none());
         shard.tiers = tiers.unwrap_or(shard.tiers);
         shard
     }))

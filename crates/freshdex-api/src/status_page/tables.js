@@ -48,8 +48,10 @@ export function listNodes(poll) {
 }
 
 export function listProblems(poll) {
-  const { reason, shards = [] } = poll.cluster ?? {};
-  const problems = reason ? [`No coordinator: ${reason}. Reads and writes through this node fail.`] : [];
+  const { coordinator, reason, shards = [] } = poll.cluster ?? {};
+  const problems = [];
+  if (reason && coordinator) problems.push(`Cluster (${poll.cluster.health}): ${reason}.`);
+  else if (reason) problems.push(`No coordinator: ${reason}. Writes and fresh reads through this node fail.`);
   const formatOthers = (others) => (others.length > 0 ? ` and ${others.length} more` : "");
   const affectedNodes = listNodes(poll).filter((node) => node.reason && node.state !== "stopped");
   for (const [state, [first, ...others]] of Map.groupBy(affectedNodes, (node) => node.state)) {
@@ -80,7 +82,8 @@ function describeWork({ gauges }, recoveryCount) {
 function describeFormerShards(formerShards) {
   const indexes = Object.entries(formerShards).map(([index, shards]) => `${index} ${shards.join(", ")}`);
   const omittedCount = indexes.splice(MAX_LISTED_INDEX_COUNT).length;
-  return `had shards: ${indexes.join("; ")}${omittedCount > 0 ? `, and of ${omittedCount} more indexes` : ""}`;
+  const text = `had shards: ${indexes.join("; ")}${omittedCount > 0 ? `, and of ${omittedCount} more indexes` : ""}`;
+  return createElement("small", {}, text);
 }
 
 export function renderNodes(poll) {
@@ -123,6 +126,11 @@ export function renderRecoveries({ cluster }) {
 
 const hideUnknownSizes = (shards, sizes) => (shards.some((shard) => shard.has_unknown_sizes) ? sizes.fill(null) : sizes);
 
+const isClosed = (cluster, index) => cluster.closed_indexes.includes(index);
+
+/** A closed index keeps its replicas, so a fault of theirs takes precedence. */
+const renderHealth = (cluster, index, health, reason) => renderState(health === "green" && isClosed(cluster, index) ? "closed" : health, reason);
+
 /** Only a coordinator knows the numbers, and whether there are no indexes. */
 function renderCatalogRows(cluster, rows) {
   const hasCoordinator = Boolean(cluster?.coordinator);
@@ -137,13 +145,14 @@ export function renderIndexes({ cluster }) {
     const shards = indexes.get(name);
     const health = HEALTH_STATES.find((health) => shards.some((shard) => shard.health === health));
     const reason = shards.find((shard) => shard.health === health).reason;
-    const replicaCount = sumValues(shards.map((shard) => shard.standbys.length + (shard.health === "red" ? 0 : 1)));
+    const servingShards = isClosed(cluster, name) ? [] : shards;
+    const replicaCount = sumValues(servingShards.map((shard) => shard.standbys.length + (shard.health === "red" ? 0 : 1)));
     const sizes = [
       formatInteger(sumValues(shards.map((shard) => shard.row_count))),
       formatBytes(sumValues(shards.flatMap((shard) => TIERS.map((tier) => shard[`${tier}_bytes`])))),
       formatSeconds(Math.max(...shards.map((shard) => shard.merge_lag_seconds))),
     ];
-    return { health, labels: [name, renderState(health, reason)], numbers: [shards.length, replicaCount, ...hideUnknownSizes(shards, sizes)] };
+    return { health, labels: [name, renderHealth(cluster, name, health, reason)], numbers: [shards.length, replicaCount, ...hideUnknownSizes(shards, sizes)] };
   });
   return renderCatalogRows(cluster, sortByHealth(rows));
 }
@@ -157,7 +166,7 @@ export function renderShards({ cluster }) {
     const standbys = [...shard.standbys, ...shard.recovering_standbys.map((node) => `${node} (recovering)`)];
     const tiers = TIERS.map((tier) => `${formatCount(shard[`${tier}_entries`])} · ${formatBytes(shard[`${tier}_bytes`])}`);
     return {
-      labels: [shard.index, shard.shard, renderState(shard.health, shard.reason), shard.owner, standbys.join(", ") || null],
+      labels: [shard.index, shard.shard, renderHealth(cluster, shard.index, shard.health, shard.reason), shard.owner, standbys.join(", ") || null],
       numbers: [shard.epoch, ...hideUnknownSizes([shard], [formatInteger(shard.row_count), ...tiers, formatSeconds(shard.merge_lag_seconds)])],
     };
   });
