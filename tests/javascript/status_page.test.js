@@ -259,7 +259,7 @@ test("narrow page shows the whole name of an index", async (context) => {
 });
 
 test("page shows that an index is closed", async (context) => {
-  const { page, client, waitForText } = await openPage(context);
+  const { client, waitForText } = await openPage(context);
   await createIndex(client);
   await client.indices.close({ index });
   // The poll that shows the later index has also seen the closing.
