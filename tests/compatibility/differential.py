@@ -18,6 +18,7 @@ from urllib.parse import quote
 from aggregation_cases import AggregationGenerator
 from catalog_cases import list_catalog_cases
 from client_cases import list_client_cases
+from combination_cases import list_combination_cases
 from comparison import compare_responses
 from computed_aggregations import ComputedGenerator
 from connector_cases import list_connector_cases
@@ -149,7 +150,10 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
         tests[-1].compare_request(request)
     tests.append(IndexTest("relevance", options.seed, freshdex_nodes, opensearch_node))
     tests[-1].reads.compares_scores = True
-    for request in RelevanceGenerator(tests[-1].random).list_requests(options.requests // 4):
+    for request in [
+        *RelevanceGenerator(tests[-1].random).list_requests(options.requests // 4),
+        *list_combination_cases(),
+    ]:
         tests[-1].compare_request(request)
     tests.append(IndexTest("field-types", options.seed, freshdex_nodes, opensearch_node))
     tests[-1].reads.compares_scores = True

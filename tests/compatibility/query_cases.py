@@ -94,8 +94,7 @@ def list_empty_operand_queries() -> Iterator[Json]:
         yield {"match": {name: {"query": text, "lenient": True, "zero_terms_query": "all"}}}
         yield {"match_phrase": {name: text}}
         yield {"match_bool_prefix": {name: text}}
-        if name != "title":
-            yield {"range": {name: {"gte": text}}}
+        yield {"range": {name: {"gte": text}}}
     for query_type in ["term", "prefix", "match", "match_phrase", "match_phrase_prefix", "match_bool_prefix"]:
         yield from ({query_type: {name: "a"}} for name in ["", "unmapped"])
     for name in ["", " "]:

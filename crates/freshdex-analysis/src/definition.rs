@@ -64,6 +64,8 @@ pub struct PipelineDefinition {
     pub filters: Vec<Component>,
     /// The analyzer's `position_increment_gap`.
     pub position_gap: Option<u32>,
+    /// Whether the text of a wildcard or a fuzzy word stays as it is, as in OpenSearch's `snowball` analyzer.
+    pub skips_normalization: bool,
 }
 
 impl PipelineDefinition {
@@ -73,6 +75,7 @@ impl PipelineDefinition {
             tokenizer,
             filters,
             position_gap: None,
+            skips_normalization: false,
         }
     }
 

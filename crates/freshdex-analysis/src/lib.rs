@@ -35,7 +35,7 @@ pub use parameters::{ParameterValue, Parameters};
 pub use pipeline::Pipeline;
 pub use settings::{ANALYSIS_VERSION, AnalysisSettings, Section};
 pub use standard::{Analyzer, Tokenizer, analyze};
-pub use term::{PREFIX_BYTES, Word, encode_term, load_prefix};
+pub use term::{NULL_REPLACEMENT, PREFIX_BYTES, Word, decode_term, encode_term, load_prefix};
 pub use text_analyzer::{LocatedToken, TextAnalyzer};
 pub use token::{Token, TokenStream, TokenType};
 pub use work::{

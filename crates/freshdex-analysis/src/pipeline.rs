@@ -70,6 +70,7 @@ pub struct Pipeline {
     tokenizer: Arc<PipelineTokenizer>,
     pub(crate) filters: Vec<(Component, Arc<dyn TokenFilter>)>,
     position_gap: Option<u32>,
+    skips_normalization: bool,
     /// Element `i` bounds the work for a text of up to `1 << i` bytes.
     work_bounds: [u64; BOUND_COUNT],
     is_expanding: bool,
@@ -112,6 +113,7 @@ impl Pipeline {
             tokenizer: Arc::new(tokenizer),
             filters: Vec::new(),
             position_gap: definition.position_gap,
+            skips_normalization: definition.skips_normalization,
             work_bounds: [u64::MAX; BOUND_COUNT],
             is_expanding: false,
             compilation_work: 0,
@@ -167,6 +169,11 @@ impl Pipeline {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether its tokens differ in the [latest version](crate::AnalysisSettings::get_latest_version) of its settings.
+    pub fn is_outdated(&self) -> bool {
+        (self.filters.iter()).any(|(component, _)| crate::stem::is_outdated(component))
     }
 
     pub fn get_position_gap(&self) -> Option<u32> {
@@ -237,6 +244,9 @@ impl Pipeline {
 
     /// Applies only the stages that work on single characters, as for the text of a wildcard in `query_string`.
     pub fn normalize_text<'a>(&self, text: &'a str) -> Result<Cow<'a, str>> {
+        if self.skips_normalization {
+            return Ok(text.into());
+        }
         Ok(self.rewrite_text(text, FilterKind::Normalizing)?.0)
     }
 

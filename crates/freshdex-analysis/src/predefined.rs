@@ -117,7 +117,10 @@ pub fn define_analyzer(type_name: &str, parameters: &Parameters) -> Result<Pipel
             "it is not defined in the index's settings, and [{type_name:.100}] is none of the supported types {ANALYZER_NAMES:?}"
         ),
     };
-    Ok(PipelineDefinition::new(tokenizer, filters))
+    Ok(PipelineDefinition {
+        skips_normalization: type_name == "snowball",
+        ..PipelineDefinition::new(tokenizer, filters)
+    })
 }
 
 fn create_stemmer(language: &str) -> Component {

@@ -17,8 +17,10 @@ use crate::pipeline::{PatternBudget, Pipeline};
 use crate::predefined::{ANALYZER_NAMES, define_analyzer};
 use crate::work::{MAX_WORK, WorkBudget};
 
-/// The version of the components' output that new settings get. An index that has stored no settings has version 1.
-pub const ANALYSIS_VERSION: u32 = 1;
+/// The latest version of the components' output. Version 2 corrects the Danish stemmer, and needs cluster version 5.
+pub const ANALYSIS_VERSION: u32 = 2;
+/// That of an index that has stored no settings. It keeps this version until one of its fields would get other tokens.
+const FIRST_VERSION: u32 = 1;
 const MAX_SETTINGS_BYTES: usize = 2 << 20;
 const MAX_DEFINITION_COUNT: usize = 1000;
 
@@ -64,6 +66,8 @@ struct PipelineCells {
 struct SharedSettings {
     stored: StoredSettings,
     validation: OnceLock<Result<()>>,
+    /// Stays empty if `stored` has the latest version.
+    latest_version: OnceLock<AnalysisSettings>,
     /// Both include the predefined names.
     analyzers: BTreeMap<String, PipelineCells>,
     normalizers: BTreeMap<String, PipelineCells>,
@@ -93,6 +97,7 @@ impl AnalysisSettings {
             normalizers: create_cells(Section::Normalizer, &["lowercase"]),
             stored,
             validation: OnceLock::new(),
+            latest_version: OnceLock::new(),
         });
         let mut instances = INSTANCES.lock();
         instances.retain(|instance| instance.strong_count() > 0);
@@ -102,6 +107,19 @@ impl AnalysisSettings {
 
     pub fn is_empty(&self) -> bool {
         self.0.stored.sections.is_empty()
+    }
+
+    /// Returns the same definitions with [`ANALYSIS_VERSION`].
+    pub fn get_latest_version(&self) -> &Self {
+        if self.0.stored.version == ANALYSIS_VERSION {
+            return self;
+        }
+        self.0.latest_version.get_or_init(|| {
+            Self::intern_settings(StoredSettings {
+                version: ANALYSIS_VERSION,
+                sections: self.0.stored.sections.clone(),
+            })
+        })
     }
 
     /// Returns the value of `analysis` in `GET /{index}/_settings`.
@@ -226,6 +244,19 @@ impl AnalysisSettings {
 
     /// Resolves the names in the definition of an analyzer or a normalizer.
     pub fn resolve_definition(&self, section: Section, name: &str) -> Result<PipelineDefinition> {
+        let mut definition = self.resolve_latest_definition(section, name)?;
+        if self.0.stored.version == FIRST_VERSION {
+            let filters = definition.filters.into_iter();
+            definition.filters = filters.map(crate::stem::convert_to_version_1).collect();
+        }
+        Ok(definition)
+    }
+
+    fn resolve_latest_definition(
+        &self,
+        section: Section,
+        name: &str,
+    ) -> Result<PipelineDefinition> {
         let is_normalizer = section == Section::Normalizer;
         let keyword = Component::from_name("keyword");
         let parameters = match self.find_parameters(section, name) {
@@ -263,6 +294,7 @@ impl AnalysisSettings {
             tokenizer,
             filters: list_components(Section::Filter),
             position_gap: parameters.0.contains_key(key).then_some(position_gap),
+            skips_normalization: false,
         })
     }
 
@@ -344,7 +376,7 @@ impl Default for AnalysisSettings {
     fn default() -> Self {
         static EMPTY: LazyLock<AnalysisSettings> = LazyLock::new(|| {
             AnalysisSettings::intern_settings(StoredSettings {
-                version: ANALYSIS_VERSION,
+                version: FIRST_VERSION,
                 sections: Sections::new(),
             })
         });
@@ -374,9 +406,9 @@ impl Serialize for AnalysisSettings {
 impl<'de> Deserialize<'de> for AnalysisSettings {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
         let stored = StoredSettings::deserialize(deserializer)?;
-        if stored.version != ANALYSIS_VERSION {
+        if !(FIRST_VERSION..=ANALYSIS_VERSION).contains(&stored.version) {
             return Err(serde::de::Error::custom(format!(
-                "analysis version is {}, expected {ANALYSIS_VERSION}",
+                "analysis version is {}, expected {FIRST_VERSION} to {ANALYSIS_VERSION}",
                 stored.version
             )));
         }

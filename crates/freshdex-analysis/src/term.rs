@@ -9,7 +9,7 @@ const MAX_TERM_BYTES: usize = 1020;
 const HASH_DIGIT_COUNT: usize = 32;
 /// Noncharacters, which Unicode reserves for internal use.
 const EMPTY_TERM: &str = "\u{fdd0}";
-const NULL_REPLACEMENT: &str = "\u{fdd1}";
+pub const NULL_REPLACEMENT: &str = "\u{fdd1}";
 
 /// Returns the first bytes of `term` as a little-endian integer, padded with zeros. No indexed term contains a 0.
 #[inline]
@@ -46,6 +46,15 @@ pub fn encode_term(token: &str) -> Cow<'_, str> {
         return token.into();
     }
     encode_special_term(token)
+}
+
+/// Returns the token of `term`. A long one keeps the hash in place of its end.
+pub fn decode_term(term: &str) -> Cow<'_, str> {
+    match term {
+        EMPTY_TERM => "".into(),
+        _ if term.contains(NULL_REPLACEMENT) => term.replace(NULL_REPLACEMENT, "\0").into(),
+        _ => term.into(),
+    }
 }
 
 #[cold]

@@ -389,7 +389,10 @@ fn equal_settings_share_their_pipelines() {
         settings.get_analyzer("shared").unwrap(),
         decoded.get_analyzer("shared").unwrap()
     ));
-    assert!(serde_json::from_str::<AnalysisSettings>(&json.replace('1', "2")).is_err());
+    let decode_version =
+        |version| serde_json::from_str::<AnalysisSettings>(&json.replace('1', version));
+    assert_eq!(&decode_version("2").unwrap(), settings.get_latest_version());
+    assert!(decode_version("0").is_err() && decode_version("3").is_err());
 }
 
 #[test]

@@ -139,6 +139,7 @@ async fn run_other_endpoint(request: &mut Request<'_>) -> Result<Response, ApiEr
             Box::pin(cluster::set_merges_paused(request, is_paused)).await
         }
         Endpoint::GetInfo => Ok(cluster::get_info(request)),
+        Endpoint::GetClusterMetadata => Box::pin(index::describe_metadata(request)).await,
         Endpoint::GetClusterSettings => cluster::get_cluster_settings(request),
         Endpoint::ListMethods => Ok(cluster::list_methods()),
         Endpoint::GetStatistics => Ok(cluster::get_statistics(request)),

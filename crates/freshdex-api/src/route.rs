@@ -60,6 +60,7 @@ pub enum Endpoint {
     DeletePipelines,
     GetIndexStatistics,
     GetClusterSettings,
+    GetClusterMetadata,
     GetSettings,
     UpdateSettings,
     SetIndexClosed(bool),
@@ -113,7 +114,7 @@ pub struct Route<'a> {
 /// Resolves `path`. `HEAD` resolves like `GET`, and the connection omits the body.
 pub fn resolve_route<'a>(method: &str, path: &'a str) -> Result<Route<'a>, ApiError> {
     let trimmed_path = path.strip_prefix('/').unwrap_or(path);
-    let segments: SmallVec<[&str; 4]> = trimmed_path.split_terminator('/').take(4).collect();
+    let segments: SmallVec<[&str; 5]> = trimmed_path.split_terminator('/').take(5).collect();
     let method_name = if method == "HEAD" { "GET" } else { method };
     let Some((endpoint, index_name, key)) = match_segments(method_name, &segments) else {
         let mut methods = vec!["GET", "POST", "PUT", "DELETE"];
@@ -177,6 +178,13 @@ fn match_segments<'a>(
         }
         ["_cat", "aliases", alias_name] if method == "GET" => {
             return Some((CatAliases, None, Some(alias_name)));
+        }
+        ["_cluster", "state", "metadata", index_name @ ..] if index_name.len() <= 1 => {
+            return (method == "GET").then_some((
+                GetClusterMetadata,
+                index_name.first().copied(),
+                None,
+            ));
         }
         ["_cluster" | "_cat", _, index_name] => (Some(*index_name), &segments[..2]),
         [first, rest @ ..] if !first.starts_with('_') || *first == "_all" => (Some(*first), rest),
@@ -332,6 +340,7 @@ impl Endpoint {
                     | CreateIndex
                     | DeleteIndex
                     | GetIndex
+                    | GetClusterMetadata
                     | GetMapping
                     | UpdateMapping
                     | GetSettings
@@ -365,7 +374,7 @@ impl Endpoint {
             }
             ContinueScroll | CloseScrolls | OpenPointInTime | ClosePointsInTime | GetTask
             | ListTasks => Role::Read,
-            Analyze | GetRebuild => Role::Read,
+            Analyze | GetRebuild | GetClusterMetadata => Role::Read,
             StartRebuild => Role::Admin,
             Snapshots(endpoint) => endpoint.get_required_role(),
             SetIndexClosed(_) => Role::Admin,
@@ -497,7 +506,9 @@ impl Endpoint {
             SetIndexClosed(_) => &[&["wait_for_active_shards"], INDEX_OPTIONS, ADMIN_HINTS],
             Flush | ForceMerge => &[INDEX_OPTIONS, MERGE_HINTS],
             GetHealth => &[HEALTH, ADMIN_HINTS],
-            UpdateMapping | GetAliases | GetIndexStatistics => &[INDEX_OPTIONS, ADMIN_HINTS],
+            UpdateMapping | GetAliases | GetIndexStatistics | GetClusterMetadata => {
+                &[INDEX_OPTIONS, ADMIN_HINTS]
+            }
             GetClusterSettings | PutAlias | DeleteAlias | UpdateAliases | GetTemplates(_)
             | DeleteTemplates(_) => &[ADMIN_HINTS],
             GetPipelines | PutPipeline | DeletePipelines => &[ADMIN_HINTS],

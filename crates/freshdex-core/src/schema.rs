@@ -1,5 +1,6 @@
 //! Index definitions and their fields. A change replaces the whole definition, under a higher version.
 
+mod analysis_version;
 pub mod delta;
 mod dotted_keys;
 pub(crate) mod dynamic_rules;

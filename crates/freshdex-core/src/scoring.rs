@@ -14,9 +14,13 @@ pub enum ScoringStatistics {
     /// Those of all shards (`dfs_query_then_fetch`). The gateway replaces this by [`Self::Collected`].
     Index,
     Collected(TextStatistics),
+    /// Like [`Self::Collected`], but also for `cross_fields` and nested text, and with the terms that fuzzy words and
+    /// prefixes stand for. It needs cluster version 5.
+    Complete(TextStatistics),
 }
 
-/// The statistics of the fields and tokens that a query scores.
+/// The statistics of the fields and tokens that a query scores. Those of a text field's nested children have the id of
+/// its spans, and count children in place of rows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TextStatistics(pub BTreeMap<FieldId, TokenStatistics>);
 

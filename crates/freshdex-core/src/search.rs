@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::aggregation::{
-    Aggregation, AggregationKind, AggregationResult, OrderedTerms, list_aggregations,
+    Aggregation, AggregationKind, AggregationResult, Computation, OrderedTerms, list_aggregations,
 };
 use crate::phases::SearchPhases;
 use crate::query::Query;
@@ -38,6 +38,7 @@ pub struct SearchRequest {
     pub sort: Vec<SortKey>,
     /// One value per sort key; only hits that sort strictly after it are returned.
     /// From cluster version 5, it may have fewer values than `sort` has keys. It then follows every row that has those values.
+    /// If its last value is infinite, and that of a later key with integers, it precedes every row that has the other values.
     pub search_after: Option<Vec<SortValue>>,
     /// Matches are counted up to this number: 0 for no count, `u64::MAX` for an exact one.
     pub count_limit: u64,
@@ -107,6 +108,30 @@ impl SearchRequest {
             .any(|aggregation| matches!(aggregation.kind, AggregationKind::TopHits(_)))
     }
 
+    /// Returns the requests of the `top_hits` aggregations.
+    pub fn list_top_hits_mut(&mut self) -> Vec<&mut Self> {
+        let mut requests = Vec::new();
+        let mut aggregations = Vec::from_iter(&mut self.aggregations);
+        while let Some(Aggregation { kind, children, .. }) = aggregations.pop() {
+            aggregations.extend(children);
+            if let AggregationKind::TopHits(request) = kind {
+                requests.push(&mut **request);
+            }
+        }
+        requests
+    }
+
+    /// Describes a part of the request that a node below cluster version 5 cannot execute.
+    pub fn find_version_5_feature(&self) -> Option<&'static str> {
+        let has_doubles = list_aggregations(&self.aggregations).any(|aggregation| {
+            matches!(&aggregation.kind, AggregationKind::Computed(computed)
+                if matches!(computed.computation, Computation::Double { .. }))
+        });
+        (self.has_partial_cursor())
+            .then_some("[search_after] on a field whose numeric type differs between indexes")
+            .or(has_doubles.then_some("a [missing] value that its field's type cannot represent"))
+    }
+
     /// Returns the queries that [`Self::visit_queries`] visits.
     pub fn list_queries_mut(&mut self) -> Vec<&mut Query> {
         let mut queries = vec![&mut self.query];
@@ -153,12 +178,14 @@ impl SortKey {
         })
     }
 
-    /// Returns the type of the sort values of a field of type `kind`. An average of scaled values is not one itself.
+    /// Returns the type of the sort values of a field of type `kind`. An average of scaled values is not one itself,
+    /// and a sum of `integer` values can exceed their type.
     pub fn get_value_kind(&self, kind: FieldKind) -> FieldKind {
         match (kind, self.mode) {
             (FieldKind::ScaledFloat { .. }, Some(ValueMode::Average | ValueMode::Median)) => {
                 FieldKind::Double
             }
+            (FieldKind::Integer, Some(ValueMode::Sum)) => FieldKind::Long,
             _ => kind,
         }
     }
@@ -172,7 +199,7 @@ impl SortKey {
     /// value in a row, so such a row ties with the rows without a value, as in OpenSearch.
     #[inline]
     pub fn get_missing_integer(&self, kind: FieldKind) -> Option<i64> {
-        let highest = match kind {
+        let highest = match self.get_value_kind(kind) {
             FieldKind::Integer | FieldKind::Boolean => i32::MAX.into(),
             FieldKind::Long | FieldKind::Date => i64::MAX,
             _ => return None,

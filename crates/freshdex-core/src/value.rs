@@ -458,7 +458,11 @@ fn extract_json_values<'a>(
                 && is_compound_point(field.kind, value) =>
         {
             sink.budget.charge_value(0, 1)?;
-            sink.push_coerced(schema, first_input.field_id, coerce_point(field, value))?;
+            sink.push_coerced(
+                schema,
+                first_input.field_id,
+                coerce_point(field, value, semantics),
+            )?;
             return Ok(false);
         }
         JsonValue::Array(elements)
@@ -522,7 +526,7 @@ fn extract_json_values<'a>(
                 coerce_date_number(field, &text, semantics).map(Some)
             }
             // The digits of a number would be a geohash.
-            (_, FieldKind::GeoPoint) => coerce_point(field, value),
+            (_, FieldKind::GeoPoint) => coerce_point(field, value, semantics),
             _ => coerce_source_string(field, text.clone(), semantics, sink.budget),
         };
         sink.push_coerced(schema, input.field_id, field_value)?;
@@ -612,7 +616,7 @@ pub fn coerce_versioned_scalar<'a>(
 ) -> Result<Option<FieldValue<'a>>> {
     let semantics = semantics.max(SemanticsVersion::V4);
     if field.kind == FieldKind::GeoPoint {
-        return coerce_point(field, value);
+        return coerce_point(field, value, semantics);
     }
     let text = value.expect_text(&field.name)?;
     match (value, field.kind) {
@@ -623,9 +627,27 @@ pub fn coerce_versioned_scalar<'a>(
     }
 }
 
-fn coerce_point<'a>(field: &Field, value: &JsonValue<'_>) -> Result<Option<FieldValue<'a>>> {
-    match GeoPoint::read_value(value) {
-        Some(point) => Ok(Some(FieldValue::Integer(point.encode_cell()))),
+/// From [`SemanticsVersion::V5`], `ignore_malformed` normalizes the coordinates that are out of range.
+fn index_point<'a>(
+    field: &Field,
+    mut point: GeoPoint,
+    semantics: SemanticsVersion,
+) -> Option<FieldValue<'a>> {
+    if semantics >= SemanticsVersion::V5 && field.get_options().ignores_malformed {
+        point = point.normalize_coordinates();
+    }
+    (point.is_valid()).then(|| FieldValue::Integer(point.encode_cell()))
+}
+
+fn coerce_point<'a>(
+    field: &Field,
+    value: &JsonValue<'_>,
+    semantics: SemanticsVersion,
+) -> Result<Option<FieldValue<'a>>> {
+    match GeoPoint::read_unchecked_value(value)
+        .and_then(|point| index_point(field, point, semantics))
+    {
+        Some(value) => Ok(Some(value)),
         None => Err(create_value_error(field, &value.to_string())),
     }
 }
@@ -664,9 +686,8 @@ fn parse_number<'a>(
     let text = text.trim_ascii();
     let value = match field.kind {
         FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => None,
-        FieldKind::GeoPoint => {
-            GeoPoint::read_text(text).map(|point| FieldValue::Integer(point.encode_cell()))
-        }
+        FieldKind::GeoPoint => GeoPoint::read_unchecked_text(text)
+            .and_then(|point| index_point(field, point, semantics)),
         FieldKind::Ip => {
             crate::ip::encode_address(text).map(|keyword| FieldValue::String(keyword.into()))
         }

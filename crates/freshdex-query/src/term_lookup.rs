@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use freshdex_core::inner_hits::{InnerHitList, InnerHits};
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::query::{FuzzyQuery, Query};
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{Document, SearchRequest, SourceFilter};
 use freshdex_core::source_values::extract_source_values;
 use freshdex_core::suggest::{CompletionSuggester, Suggestion};
@@ -56,6 +57,12 @@ pub enum TermLookup {
     Documents {
         rows: Vec<(ShardId, RowId)>,
         source_filter: SourceFilter,
+    },
+    /// Like [`Self::InnerHits`], with the statistics of all shards. It needs cluster version 5.
+    ScoredInnerHits {
+        rows: Vec<(ShardId, RowId)>,
+        requests: Vec<InnerHits>,
+        statistics: ScoringStatistics,
     },
 }
 
@@ -169,11 +176,16 @@ fn run_lookup(
             .unzip()
     };
     match lookup {
-        TermLookup::InnerHits { rows, requests } => {
+        TermLookup::InnerHits { rows, requests }
+        | TermLookup::ScoredInnerHits { rows, requests, .. } => {
+            let statistics = match lookup {
+                TermLookup::ScoredInnerHits { statistics, .. } => statistics,
+                _ => &ScoringStatistics::Shard,
+            };
             let (indexes, row_ids) = select_rows(rows);
             let inner_hits = indexes
                 .into_iter()
-                .zip(list_inner_hits(context, requests, &row_ids)?)
+                .zip(list_inner_hits(context, requests, statistics, &row_ids)?)
                 .collect();
             Ok(LookupResult {
                 inner_hits,

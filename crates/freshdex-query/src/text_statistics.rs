@@ -1,16 +1,27 @@
 //! One shard's part of the statistics with which all shards score a `dfs_query_then_fetch` search.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 
 use freshdex_core::query::Query;
 use freshdex_core::query::nested::ChildScoreMode;
+use freshdex_core::schema::nested::get_values_id;
 use freshdex_core::scoring::{TextStatistics, TokenStatistics};
-use freshdex_core::search::{SearchRequest, SortTarget};
+use freshdex_core::search::SearchRequest;
 use freshdex_core::{Error, FieldId, Result};
 use freshdex_shard::{Snapshot, TextIndex};
 use freshdex_text::TextSearcher;
 
-use crate::Budget;
+use crate::aggregation::uses_scores;
+use crate::compile::collect_keyword_statistics;
+use crate::context::SearchContext;
+use crate::filter::get_field;
+use crate::nested::open_span_reader;
+use crate::order::uses_score;
+use crate::{Budget, PlanHint};
+
+/// The memory of a token in the statistics, without its text.
+const TOKEN_OVERHEAD_BYTES: usize = 64;
 
 pub(crate) fn create_searcher<'a>(
     index: TextIndex<'a>,
@@ -25,99 +36,251 @@ pub fn collect_text_statistics(
     request: &SearchRequest,
     budget: &Budget<'_>,
 ) -> Result<TextStatistics> {
-    let mut scored = ScoredTokens::default();
-    add_scored_tokens(&request.query, true, &mut scored);
+    let context = SearchContext {
+        snapshot,
+        budget,
+        plan_hint: PlanHint::Cheapest,
+    };
     let mut statistics = TextStatistics::default();
-    for (field_id, tokens) in scored.tokens_by_field {
-        // The search itself reports a field without an index.
-        let Some(index) = snapshot.get_text_index(field_id) else {
-            continue;
+    let mut leaves = Vec::new();
+    add_scored_leaves(&request.query, true, None, &mut leaves);
+    for leaf in leaves {
+        let field_ids = match leaf.query {
+            Query::CrossFields { fields, .. } | Query::CrossFieldSynonyms { fields, .. } => {
+                fields.iter().map(|field| field.0).collect()
+            }
+            query => Vec::from_iter(query.find_field()),
         };
-        let searcher = create_searcher(index, budget);
-        let count_token = |token: &str| Ok((token.to_owned(), searcher.count_documents(token)?));
-        let field = TokenStatistics {
-            document_count: searcher.get_statistics().document_count,
-            token_count: searcher.get_statistics().token_count,
-            document_frequencies: tokens.into_iter().map(count_token).collect::<Result<_>>()?,
-        };
-        statistics.0.insert(field_id, field);
+        for field_id in field_ids {
+            let result = add_leaf_statistics(context, leaf, field_id, &mut statistics);
+            // The indexes report any failure of the budget as an exceeded deadline.
+            budget.check_never_exceeded().and(result)?;
+        }
     }
     Ok(statistics)
 }
 
-/// Fails if `request` ranks by the text of nested children, which is scored only with the statistics of its shard.
+fn add_leaf_statistics(
+    context: SearchContext<'_>,
+    leaf: ScoredLeaf<'_>,
+    field_id: FieldId,
+    statistics: &mut TextStatistics,
+) -> Result<()> {
+    let snapshot = context.snapshot;
+    if let Query::Fuzzy(query) = leaf.query
+        && get_field(snapshot, field_id)?.is_attribute()
+    {
+        let mut field = collect_keyword_statistics(context, query)?;
+        let earlier = statistics.0.remove(&field_id).unwrap_or_default();
+        (field.document_frequencies).extend(earlier.document_frequencies);
+        statistics.0.insert(field_id, field);
+        return Ok(());
+    }
+    // The search itself reports a field without an index.
+    let Some(index) = (snapshot.get_text_index(field_id)).filter(|_| {
+        snapshot
+            .get_schema()
+            .is_visible_in(field_id, leaf.object_id)
+    }) else {
+        return Ok(());
+    };
+    let searcher = create_searcher(index, context.budget);
+    let totals = searcher.get_statistics();
+    let statistics_id = leaf.object_id.map_or(field_id, |_| get_values_id(field_id));
+    let field = statistics
+        .0
+        .entry(statistics_id)
+        .or_insert_with(|| TokenStatistics {
+            document_count: (leaf.object_id).map_or(totals.document_count, |_| {
+                snapshot.count_spans(statistics_id)
+            }),
+            token_count: totals.token_count,
+            ..TokenStatistics::default()
+        });
+    for token in list_tokens(leaf.query, &searcher)? {
+        if let Entry::Vacant(entry) = field.document_frequencies.entry(token) {
+            let token = entry.key();
+            (context.budget).charge_memory(TOKEN_OVERHEAD_BYTES + token.len())?;
+            let count = match leaf.object_id {
+                Some(_) => searcher.count_spans(token, open_span_reader(snapshot, field_id)?)?,
+                None => searcher.count_documents(token)?,
+            };
+            entry.insert(count);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the tokens of a [`ScoredLeaf`], and the terms that they stand for in this shard.
+fn list_tokens(query: &Query, searcher: &TextSearcher<'_>) -> Result<BTreeSet<String>> {
+    let mut expansions = Vec::new();
+    let tokens: Vec<_> = match query {
+        Query::Match { tokens, .. }
+        | Query::Synonym { tokens, .. }
+        | Query::CrossFieldSynonyms { tokens, .. } => tokens.iter().collect(),
+        Query::CrossFields { token, .. } => vec![token],
+        Query::Phrase { tokens, .. } => tokens.iter().map(|(_, token)| token).collect(),
+        Query::PhrasePrefix {
+            tokens,
+            max_expansions,
+            ..
+        } => {
+            if let Some((_, prefix)) = tokens.last() {
+                expansions = searcher.expand_prefix(prefix, *max_expansions as usize)?;
+            }
+            tokens
+                .iter()
+                .rev()
+                .skip(1)
+                .map(|(_, token)| token)
+                .collect()
+        }
+        Query::MultiPhrase(query) => {
+            let mut positions = &query.positions[..];
+            if let Some(limit) = query.prefix_expansions {
+                for prefix in positions
+                    .split_off_last()
+                    .into_iter()
+                    .flat_map(|last| &last.1)
+                {
+                    expansions.extend(searcher.expand_prefix(prefix, limit as usize)?);
+                }
+            }
+            positions.iter().flat_map(|(_, tokens)| tokens).collect()
+        }
+        Query::Fuzzy(query) => {
+            expansions.extend(
+                searcher
+                    .expand_fuzzy(query)?
+                    .0
+                    .into_iter()
+                    .map(|(term, _)| term),
+            );
+            Vec::new()
+        }
+        _ => Vec::new(),
+    };
+    Ok(tokens.into_iter().cloned().chain(expansions).collect())
+}
+
+/// Fails if `request` scores the text of nested children, which needs [complete](freshdex_core::scoring::ScoringStatistics::Complete) statistics.
 pub fn check_shared_statistics(request: &SearchRequest) -> Result<()> {
-    let uses_scores = request.sort.is_empty()
-        || request
-            .sort
-            .iter()
-            .any(|key| key.target == SortTarget::Score);
-    let mut scored = ScoredTokens::default();
-    add_scored_tokens(&request.query, uses_scores, &mut scored);
-    if scored.has_nested_tokens {
+    let mut leaves = Vec::new();
+    let is_scored = uses_score(request) || uses_scores(&request.aggregations);
+    add_scored_leaves(&request.query, is_scored, None, &mut leaves);
+    if leaves.iter().any(|leaf| leaf.object_id.is_some()) {
         return Err(Error::invalid_request(
-            "[dfs_query_then_fetch] on several shards cannot be combined with a scored text query in [nested]; \
+            "[dfs_query_then_fetch] on several shards with a scored text query in [nested] needs cluster version 5; \
              use [query_then_fetch], or [score_mode] [none]",
         ));
     }
     Ok(())
 }
 
-#[derive(Default)]
-struct ScoredTokens<'q> {
-    /// Excludes those in a `nested` query.
-    tokens_by_field: BTreeMap<FieldId, BTreeSet<&'q str>>,
-    has_nested_tokens: bool,
+/// A clause whose score depends on statistics.
+#[derive(Clone, Copy)]
+struct ScoredLeaf<'q> {
+    query: &'q Query,
+    /// That of the innermost `nested` query around it.
+    object_id: Option<FieldId>,
 }
 
-fn add_scored_tokens<'q>(query: &'q Query, is_scored: bool, scored: &mut ScoredTokens<'q>) {
+fn add_scored_leaves<'q>(
+    query: &'q Query,
+    is_scored: bool,
+    object_id: Option<FieldId>,
+    leaves: &mut Vec<ScoredLeaf<'q>>,
+) {
+    let mut add_children = |children: &mut dyn Iterator<Item = &'q Query>, is_scored| {
+        children.for_each(|child| add_scored_leaves(child, is_scored, object_id, leaves))
+    };
     match query {
-        Query::Match {
-            field_id, tokens, ..
-        }
-        | Query::Synonym { field_id, tokens }
-            if is_scored =>
-        {
-            let field_tokens = scored.tokens_by_field.entry(*field_id).or_default();
-            field_tokens.extend(tokens.iter().map(String::as_str));
-        }
-        Query::Phrase { field_id, tokens } if is_scored => {
-            let field_tokens = scored.tokens_by_field.entry(*field_id).or_default();
-            field_tokens.extend(tokens.iter().map(|(_, token)| token.as_str()));
-        }
-        Query::MultiPhrase(query) if is_scored => {
-            let tokens = query.positions.iter().flat_map(|(_, tokens)| tokens);
-            let field_tokens = scored.tokens_by_field.entry(query.field_id).or_default();
-            field_tokens.extend(tokens.map(String::as_str));
+        Query::Match { .. }
+        | Query::Synonym { .. }
+        | Query::Phrase { .. }
+        | Query::PhrasePrefix { .. }
+        | Query::MultiPhrase(_)
+        | Query::Fuzzy(_)
+        | Query::CrossFields { .. }
+        | Query::CrossFieldSynonyms { .. } => {
+            leaves.extend(is_scored.then_some(ScoredLeaf { query, object_id }))
         }
         Query::Bool(query) => {
-            for (clauses, is_scored) in [
-                (&query.must, is_scored),
-                (&query.should, is_scored),
-                (&query.filter, false),
-                (&query.must_not, false),
-            ] {
-                for clause in clauses {
-                    add_scored_tokens(clause, is_scored, scored);
-                }
-            }
+            add_children(&mut query.must.iter().chain(&query.should), is_scored);
+            add_children(&mut query.filter.iter().chain(&query.must_not), false);
+        }
+        Query::FunctionScore(query) => {
+            add_children(&mut std::iter::once(&*query.query), is_scored);
+            add_children(&mut query.filters.iter(), false);
         }
         Query::Nested(nested) => {
             let is_scored = is_scored && nested.score_mode != ChildScoreMode::None;
-            let mut inner = ScoredTokens::default();
-            add_scored_tokens(&nested.query, is_scored, &mut inner);
-            scored.has_nested_tokens |=
-                inner.has_nested_tokens || !inner.tokens_by_field.is_empty();
+            add_scored_leaves(&nested.query, is_scored, Some(nested.object_id), leaves);
         }
-        Query::MinScore { query, .. } => add_scored_tokens(query, true, scored),
-        _ => {
-            let has_only_filters = matches!(
-                query,
-                Query::ConstantScore { .. } | Query::Knn { .. } | Query::ExactVector { .. }
-            );
-            for child in query.list_children() {
-                add_scored_tokens(child, is_scored && !has_only_filters, scored);
-            }
+        Query::MinScore { .. } => add_children(&mut query.list_children(), true),
+        Query::ScriptScore { script, .. } => {
+            add_children(&mut query.list_children(), is_scored && script.uses_score)
         }
+        Query::ConstantScore { .. } | Query::Knn { .. } | Query::ExactVector { .. } => {
+            add_children(&mut query.list_children(), false)
+        }
+        _ => add_children(&mut query.list_children(), is_scored),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshdex_core::aggregation::{Aggregation, AggregationKind};
+    use freshdex_core::query::BoolQuery;
+    use freshdex_core::query::nested::NestedQuery;
+    use freshdex_core::search::{SortKey, SortTarget};
+
+    use super::*;
+
+    #[test]
+    fn incomplete_statistics_refuse_only_scored_nested_text() {
+        let create_query = |score_mode| {
+            let query = Query::Match {
+                field_id: 1,
+                tokens: vec!["red".to_owned()],
+                minimum_match_count: 1,
+            };
+            Query::Nested(NestedQuery {
+                object_id: 0,
+                query: query.into(),
+                score_mode,
+            })
+        };
+        let ranked = SearchRequest::new(create_query(ChildScoreMode::Average), 10);
+        let filter = Query::Bool(BoolQuery {
+            filter: vec![ranked.query.clone()],
+            ..BoolQuery::default()
+        });
+        let sorted = SearchRequest {
+            sort: vec![SortKey {
+                target: SortTarget::Key,
+                is_descending: false,
+                is_missing_first: false,
+                mode: None,
+            }],
+            ..ranked.clone()
+        };
+        let with_top_hits = SearchRequest {
+            aggregations: vec![Aggregation {
+                name: "hits".to_owned(),
+                source: None,
+                kind: AggregationKind::TopHits(SearchRequest::new(Query::MatchAll, 3).into()),
+                children: Vec::new(),
+            }],
+            ..sorted.clone()
+        };
+        for request in [ranked, with_top_hits] {
+            let error = check_shared_statistics(&request).unwrap_err();
+            assert!(error.message.contains("scored text query in [nested]"));
+        }
+        for query in [create_query(ChildScoreMode::None), filter] {
+            check_shared_statistics(&SearchRequest::new(query, 10)).unwrap();
+        }
+        check_shared_statistics(&sorted).unwrap();
     }
 }

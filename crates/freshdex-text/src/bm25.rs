@@ -62,6 +62,10 @@ impl Bm25 {
         }
     }
 
+    pub fn get_document_count(&self) -> u64 {
+        self.document_count
+    }
+
     /// Impacts are computed with the default parameters.
     pub(crate) fn has_default_parameters(&self) -> bool {
         (self.k1, self.b) == (K1, B)

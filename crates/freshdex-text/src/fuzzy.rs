@@ -68,6 +68,15 @@ impl<'a> FuzzyMatcher<'a> {
         self.compute_similarity(term).is_some()
     }
 
+    /// Returns the matches among `terms`, with their similarities.
+    pub fn select_terms<'t>(&self, terms: impl Iterator<Item = &'t String>) -> Vec<(String, f32)> {
+        terms
+            .filter_map(|term| {
+                (self.compute_similarity(term)).map(|similarity| (term.clone(), similarity))
+            })
+            .collect()
+    }
+
     /// Returns the state after `byte`, or `None` if no term continues that way. `None` as `state` is the start.
     #[inline]
     pub fn read_byte(&self, state: Option<EditState>, byte: u8) -> Option<EditState> {

@@ -34,7 +34,8 @@ pub use pattern::{PatternSyntax, TermPattern};
 pub use removal::{EntryTotals, mark_dead_entries, mark_removed_entries};
 pub use search::{
     EntryAddress, EntryFilter, FieldSnapshot, NO_ENTRY, NO_MATCH, Precision, ScoredEntry,
-    SpanQuery, SpanReader, SpanScoring, TextQuery, TextSearcher, list_positions, retain_positions,
+    SpanGroups, SpanQuery, SpanReader, SpanScoring, TextQuery, TextSearcher, list_positions,
+    retain_positions,
 };
 pub use segment::{TextSegment, TokenCounter, write_segment, write_segment_for_version};
 pub use source::TextSource;

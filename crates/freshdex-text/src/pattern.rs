@@ -2,8 +2,10 @@
 //!
 //! They match a whole term, `^` and `$` are literals, `"` quotes, `@` is any string, and `+?` is two quantifiers.
 
+use std::ops::{Bound, RangeBounds};
 use std::str::Chars;
 
+use freshdex_analysis::decode_term;
 use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::meta::Regex;
@@ -30,6 +32,8 @@ pub struct TermPattern {
     /// Each matching term ends with one of these. They reject most terms faster than a search can start.
     suffixes: Seq,
     size_bytes: usize,
+    /// A range that a term must lie in as well.
+    bounds: Option<Box<(Bound<String>, Bound<String>)>>,
 }
 
 impl TermPattern {
@@ -72,6 +76,42 @@ impl TermPattern {
             expression,
             prefixes,
             suffixes,
+            bounds: None,
+        })
+    }
+
+    /// Matches the terms of a text field whose tokens lie between `lower` and `upper`.
+    pub fn compile_range(lower: Bound<&str>, upper: Bound<&str>) -> Result<Self, &'static str> {
+        /// Limits the size of the automaton.
+        const MAX_PREFIX_LENGTH: usize = 32;
+        let [first, last] = [lower, upper].map(|bound| match bound {
+            Bound::Included(text) | Bound::Excluded(text) => text,
+            Bound::Unbounded => "",
+        });
+        let common_prefix = (first.chars().zip(last.chars()).take(MAX_PREFIX_LENGTH))
+            .map_while(|(left, right)| (left == right && left != '\0').then_some(left));
+        let regex = PatternSyntax::default().translate_literal(&String::from_iter(common_prefix));
+        Ok(Self {
+            bounds: Some(Box::new((
+                lower.map(str::to_owned),
+                upper.map(str::to_owned),
+            ))),
+            ..Self::compile_regex(&(regex + ".*"))?
+        })
+    }
+
+    /// Returns whether the expression alone decides which terms match.
+    pub(crate) fn is_regular_expression(&self) -> bool {
+        self.bounds.is_none()
+    }
+
+    fn is_within_bounds(&self, term: &[u8]) -> bool {
+        self.bounds.as_deref().is_none_or(|(lower, upper)| {
+            let bounds = (
+                lower.as_ref().map(String::as_str),
+                upper.as_ref().map(String::as_str),
+            );
+            RangeBounds::<str>::contains(&bounds, &*decode_term(&String::from_utf8_lossy(term)))
         })
     }
 
@@ -83,6 +123,7 @@ impl TermPattern {
         (self.suffixes.literals())
             .is_none_or(|suffixes| suffixes.iter().any(|suffix| has_suffix(suffix.as_bytes())))
             && self.regex.is_match(term)
+            && self.is_within_bounds(term)
     }
 
     /// Each matching term starts with exactly one of these.
@@ -230,7 +271,34 @@ impl PatternSyntax<'_> {
 
     /// An error completes the sentence "The expression ...".
     pub fn translate_regex(self, pattern: &str) -> Result<String, &'static str> {
-        translate_pattern(self, pattern)
+        Ok(translate_operand(self, &mut pattern.chars(), false)?.0)
+    }
+
+    /// Like [`Self::translate_regex`], but `&` is allowed outside of parentheses. A term matches if it matches all
+    /// expressions of one element.
+    pub fn translate_intersections(self, pattern: &str) -> Result<Vec<Vec<String>>, &'static str> {
+        let (mut alternatives, mut operands) = (Vec::new(), Vec::new());
+        let mut characters = pattern.chars();
+        loop {
+            let (regex, operator) = translate_operand(self, &mut characters, true)?;
+            operands.push(regex);
+            match operator {
+                Some('&') if characters.as_str().is_empty() => return Err(INVALID_PATTERN),
+                Some('&') => continue,
+                _ => alternatives.push(std::mem::take(&mut operands)),
+            }
+            if operator.is_none() {
+                break;
+            }
+        }
+        // One automaton serves all alternatives without an intersection.
+        let plain = Vec::from_iter(
+            alternatives
+                .extract_if(.., |operands| operands.len() == 1)
+                .flatten(),
+        );
+        alternatives.extend((!plain.is_empty()).then(|| vec![plain.join("|")]));
+        Ok(alternatives)
     }
 
     fn append_literal(self, character: char, output: &mut String) {
@@ -254,21 +322,30 @@ impl PatternSyntax<'_> {
     }
 }
 
-fn translate_pattern(syntax: PatternSyntax<'_>, pattern: &str) -> Result<String, &'static str> {
+/// If it `stops_at_operator`, it also returns the first `|` or `&` outside of parentheses.
+fn translate_operand(
+    syntax: PatternSyntax<'_>,
+    characters: &mut Chars<'_>,
+    stops_at_operator: bool,
+) -> Result<(String, Option<char>), &'static str> {
     let mut output = String::new();
     let mut group_starts = Vec::new();
     // The start in `output` of what a quantifier would repeat.
     let mut operand_start = None;
-    let mut characters = pattern.chars();
     while let Some(character) = characters.next() {
         let previous_start = operand_start.replace(output.len());
         match (character, previous_start) {
+            // As in Lucene, an `&` without a left operand stands for itself.
+            ('&', None) => syntax.append_literal(character, &mut output),
+            ('|' | '&', _) if stops_at_operator && group_starts.is_empty() => {
+                return Ok((output, Some(character)));
+            }
             ('?' | '*' | '+' | '{', Some(start)) => {
                 operand_start = previous_start;
                 output.insert_str(start, "(?:");
                 output.extend([')', character]);
                 if character == '{' {
-                    output.extend([take_until(&mut characters, '}')?, "}"]);
+                    output.extend([take_until(characters, '}')?, "}"]);
                 }
             }
             ('(', _) => {
@@ -283,23 +360,25 @@ fn translate_pattern(syntax: PatternSyntax<'_>, pattern: &str) -> Result<String,
                 operand_start = None;
                 output.push('|');
             }
-            ('"', _) => output += &syntax.translate_literal(take_until(&mut characters, '"')?),
+            ('"', _) => output += &syntax.translate_literal(take_until(characters, '"')?),
             _ if syntax.disabled_operators.contains(character) => {
                 syntax.append_literal(character, &mut output)
             }
             ('.', _) => output.push('.'),
             ('@', _) => output.push_str(".*"),
-            ('[', _) => translate_class(syntax, &mut characters, &mut output)?,
-            ('\\', _) => translate_escape(&mut characters, &mut output)?,
-            ('#' | '&' | '<' | '~', _) => {
+            ('[', _) => translate_class(syntax, characters, &mut output)?,
+            ('\\', _) => translate_escape(characters, &mut output)?,
+            // The empty language.
+            ('#', _) => output.push_str("[a&&b]"),
+            ('&' | '<' | '~', _) => {
                 return Err(
-                    "uses one of the unsupported operators [#, &, <, ~]; escape it with a backslash",
+                    "uses one of the unsupported operators [&, <, ~]; escape it with a backslash",
                 );
             }
             _ => syntax.append_literal(character, &mut output),
         }
     }
-    Ok(output)
+    Ok((output, None))
 }
 
 fn take_until<'a>(characters: &mut Chars<'a>, delimiter: char) -> Result<&'a str, &'static str> {

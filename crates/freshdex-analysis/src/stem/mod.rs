@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use rust_stemmers::Algorithm;
 
 use self::word::StemWord;
+use crate::definition::Component;
 use crate::error::{Result, bail};
 use crate::filter::{FilterKind, TokenFilter};
 use crate::parameters::Parameters;
@@ -27,7 +28,11 @@ enum Stemmer {
     Snowball(Algorithm),
     Own(fn(&mut StemWord)),
     Possessive,
+    DanishV1,
 }
+
+/// The `language` that replaces `danish` in settings of analysis version 1.
+const DANISH_V1: &str = "danish_v1";
 
 /// The values of `language` in the `stemmer` filter.
 const STEMMERS: &[(&str, Stemmer)] = &[
@@ -68,6 +73,7 @@ const STEMMERS: &[(&str, Stemmer)] = &[
     ("spanish", Stemmer::Snowball(Algorithm::Spanish)),
     ("swedish", Stemmer::Snowball(Algorithm::Swedish)),
     ("turkish", Stemmer::Snowball(Algorithm::Turkish)),
+    (DANISH_V1, Stemmer::DanishV1),
 ];
 
 /// One cache line with a word and then its stem.
@@ -109,6 +115,7 @@ impl StemCache {
         }
         match STEMMERS[usize::from(stemmer_index)].1 {
             Stemmer::Snowball(algorithm) => snowball::write_stem(algorithm, word, output),
+            Stemmer::DanishV1 => snowball::write_danish_v1_stem(word, output),
             Stemmer::Possessive => output.push_str(strip_possessive(word)),
             Stemmer::Own(stem_word) => {
                 self.word.clear();
@@ -132,16 +139,32 @@ pub fn strip_possessive(word: &str) -> &str {
         .unwrap_or(word)
 }
 
+/// Returns `filter` as it is in analysis version 1.
+pub(crate) fn convert_to_version_1(filter: Component) -> Component {
+    let is_danish = matches!(filter.get_type(), Ok("stemmer" | "snowball"))
+        && matches!(find_language(&filter.parameters), Ok(Some(name)) if name.eq_ignore_ascii_case("danish"));
+    match is_danish {
+        true => filter.with_parameter("language", DANISH_V1),
+        false => filter,
+    }
+}
+
+/// Returns whether `filter` has other tokens in the next analysis version.
+pub(crate) fn is_outdated(filter: &Component) -> bool {
+    matches!(find_language(&filter.parameters), Ok(Some(DANISH_V1)))
+}
+
+fn find_language(parameters: &Parameters) -> Result<Option<&str>> {
+    Ok((parameters.find_text("language")?).or(parameters.find_text("name")?))
+}
+
 pub struct StemFilter {
     stemmer_index: u8,
 }
 
 impl StemFilter {
     pub fn parse_parameters(type_name: &str, parameters: &Parameters) -> Result<Self> {
-        let language = parameters
-            .find_text("language")?
-            .or(parameters.find_text("name")?);
-        let language = language.unwrap_or("english").to_ascii_lowercase();
+        let language = (find_language(parameters)?.unwrap_or("english")).to_ascii_lowercase();
         let name = match (type_name, language.as_str()) {
             ("porter_stem", _) => "porter",
             ("snowball", "english") => "porter2",
@@ -155,7 +178,12 @@ impl StemFilter {
                 stemmer_index: index as u8,
             }),
             None => {
-                let names = Vec::from_iter(STEMMERS.iter().map(|(name, _)| name));
+                let names = Vec::from_iter(
+                    STEMMERS
+                        .iter()
+                        .map(|(name, _)| *name)
+                        .filter(|name| *name != DANISH_V1),
+                );
                 bail!("[language] must be one of {names:?}, found [{language:.100}]")
             }
         }

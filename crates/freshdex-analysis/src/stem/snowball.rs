@@ -58,6 +58,13 @@ pub fn write_stem(algorithm: Algorithm, word: &str, output: &mut String) {
         {
             output.push(third.into())
         }
+        // Only a doubled consonant becomes a single one. No ending starts with another character.
+        (Algorithm::Danish, _) => {
+            let next = word
+                .strip_prefix(&**output)
+                .and_then(|rest| rest.chars().next());
+            output.extend(next.filter(|letter| !matches!(letter, 'a'..='z' | 'æ' | 'ø' | 'å')));
+        }
         (Algorithm::Swedish, _)
             if output
                 .strip_suffix("öst")
@@ -67,6 +74,11 @@ pub fn write_stem(algorithm: Algorithm, word: &str, output: &mut String) {
         }
         _ => {}
     }
+}
+
+/// The Danish stemmer of analysis version 1, which undoubles any last character other than a vowel.
+pub fn write_danish_v1_stem(word: &str, output: &mut String) {
+    output.push_str(&Stemmer::create(Algorithm::Danish).stem(word));
 }
 
 /// Returns whether `öst` is an ending after `prefix`. It must be in the region R1.

@@ -186,7 +186,7 @@ fn choose_pipeline(schema: &Schema, body: &JsonValue<'_>) -> Result<(Arc<Pipelin
         }
     };
     let is_defined = analysis.has_definition(Section::Analyzer, name);
-    let pipeline = analysis.get_analyzer(if name == "default" && !is_defined {
+    let pipeline = schema.get_request_analyzer(if name == "default" && !is_defined {
         "standard"
     } else {
         name
@@ -231,6 +231,7 @@ fn compile_inline(schema: &Schema, body: &JsonValue<'_>) -> Result<Pipeline> {
     };
     let tokenizer = body.find_member("tokenizer");
     let pipeline = Pipeline::compile_definition(&PipelineDefinition {
+        skips_normalization: false,
         char_filters: parse_list(Section::CharFilter)?,
         tokenizer: parse_component(
             Section::Tokenizer,

@@ -1,19 +1,21 @@
 //! Creates, describes, maintains and deletes indexes.
 
 use freshdex_core::catalog::{AliasAction, AliasOperation, CatalogChange, check_replica_limit};
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::{
     DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate, parse_aliases,
     parse_existing_definition, validate_index_name,
 };
 use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Schema};
 use http::StatusCode;
 use serde_json::{Value, json};
 
 use super::Request;
 use super::active_shards::{ActiveShards, wait_for_each_shard};
 use super::aliases::describe_aliases;
+use super::selection::{SelectionOptions, resolve_patterns};
 use crate::error::ApiError;
 use crate::index_permission::IndexPermission;
 use crate::response::{JsonBuffer, Response, create_json_response};
@@ -85,7 +87,7 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         )));
     }
     let aliases = Vec::from_iter(definition.aliases.keys().cloned());
-    (api.service.create_index(definition).await)
+    (create_empty_index(api, definition).await)
         .map_err(|error| permission.redact_error(error, &aliases))?;
     let has_required_shards = match required_shards {
         Some(required) => wait_for_each_shard(request, &name, required).await.is_ok(),
@@ -94,6 +96,17 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     Ok(create_json_response(
         &json!({"acknowledged": true, "shards_acknowledged": has_required_shards, "index": name}),
     ))
+}
+
+/// Creates an index, whose fields get the newest tokens that the cluster supports.
+pub(super) async fn create_empty_index(
+    api: &Api,
+    mut definition: IndexDefinition,
+) -> Result<Index, Error> {
+    if api.service.get_cluster_version() >= ClusterVersion::V5 {
+        definition.schema.raise_analysis_version(&Schema::default());
+    }
+    api.service.create_index(definition).await
 }
 
 pub async fn delete_indexes(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -177,6 +190,37 @@ pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, Api
         output.push_raw("}");
     }
     output.push_raw("}");
+    Ok(output.into_response(StatusCode::OK))
+}
+
+/// `GET /_cluster/state/metadata`, from which clients learn whether an index is closed.
+pub async fn describe_metadata(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let patterns = request.parse_index_patterns()?.unwrap_or_else(|| vec!["*"]);
+    let mut options = SelectionOptions::for_any_index();
+    for (name, value) in request.parameters.list_values() {
+        options.set_option(name, value)?;
+    }
+    let indexes = request.api.service.list_indexes().await?;
+    let mut output = JsonBuffer::with_capacity(4096);
+    let permission = IndexPermission::get_current();
+    output.push_raw(r#"{"metadata":{"indices":{"#);
+    for (index, _) in resolve_patterns(indexes, &patterns, options)? {
+        let definition = &index.definition;
+        let aliases = (definition.aliases.keys()).filter(|name| permission.permits_name(name));
+        output
+            .push_separator()
+            .push_string(&definition.name)
+            .push_raw(r#":{"state":"#)
+            .push_string(if definition.is_closed {
+                "close"
+            } else {
+                "open"
+            })
+            .push_raw(r#","aliases":"#)
+            .push_raw(json!(Vec::from_iter(aliases)).to_string())
+            .push_raw("}");
+    }
+    output.push_raw("}}}");
     Ok(output.into_response(StatusCode::OK))
 }
 

@@ -155,7 +155,10 @@ pub async fn create_from_templates(api: &Api, name: &str) -> Result<bool, ApiErr
     let parse = move || Ok(templates.parse_index_definition(&name, b"", cluster_version)?);
     let definition = api.body_reader.run_sized_work(usize::MAX, parse).await?;
     let aliases = Vec::from_iter(definition.aliases.keys().cloned());
-    match api.service.create_index(definition).await.map(drop) {
+    match super::index::create_empty_index(api, definition)
+        .await
+        .map(drop)
+    {
         // Whatever has become of the index, the write has not been sent.
         Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
             Err(Error::unavailable(error.message).into())

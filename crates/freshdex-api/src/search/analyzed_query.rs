@@ -3,11 +3,13 @@
 //! Tokens at one position are synonyms. An alternative of several words is a phrase.
 
 use freshdex_analysis::{MAX_WORK, TextAnalyzer};
+use freshdex_core::json::JsonValue;
 use freshdex_core::query::{BoolQuery, MultiPhraseQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result};
 
+use super::fields::find_mapping;
 use super::query::{QueryParser, apply_boost};
 use super::text_query::{MatchKind, MatchOptions};
 use super::token_graph::{Edge, Path, TokenGraph, visit_paths};
@@ -303,9 +305,14 @@ impl QueryParser<'_> {
                 return Ok(combine_best(phrases.collect::<Result<_>>()?, tie_breaker));
             }
         };
-        let max_expansions = options.fuzziness.max_expansions;
+        let mut max_expansions = options.fuzziness.max_expansions;
         if is_prefix {
             self.count_expansions(path.len() * max_expansions as usize)?;
+            if let (0, Some((_, prefixes))) = (slop, path.last())
+                && self.has_indexed_prefixes(field_id, prefixes)?
+            {
+                max_expansions = u32::MAX;
+            }
         }
         if slop > 0 || path.iter().any(|(_, tokens)| tokens.len() > 1) {
             return Ok(Query::MultiPhrase(MultiPhraseQuery {
@@ -327,5 +334,29 @@ impl QueryParser<'_> {
             },
             false => Query::Phrase { field_id, tokens },
         })
+    }
+
+    /// Returns whether the field's `index_prefixes` covers all `prefixes`. OpenSearch then applies no `max_expansions`.
+    fn has_indexed_prefixes(&self, field_id: FieldId, prefixes: &[String]) -> Result<bool> {
+        const KEY: &str = "index_prefixes";
+        let definition = self.scope.and_then(|scope| scope.definition.as_ref());
+        if !definition.is_some_and(|definition| definition.mappings_json.contains(KEY)) {
+            return Ok(false);
+        }
+        let name = &self.schema.get_field(field_id).name;
+        let options = self
+            .find_mappings()?
+            .and_then(|mappings| find_mapping(mappings, name)?.find_member(KEY));
+        let Some(options @ JsonValue::Object(_)) = options else {
+            return Ok(false);
+        };
+        let [min_length, max_length] =
+            [("min_chars", 2), ("max_chars", 5)].map(|(key, default)| {
+                (options.find_member(key))
+                    .and_then(|value| value.get_scalar_text()?.parse().ok())
+                    .unwrap_or(default)
+            });
+        Ok((prefixes.iter())
+            .all(|prefix| (min_length..=max_length).contains(&prefix.encode_utf16().count())))
     }
 }

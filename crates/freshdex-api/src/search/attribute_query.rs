@@ -201,7 +201,10 @@ impl QueryParser<'_> {
         let (name, body) = expect_single_member(body, "range")?;
         check_field_name(name, "range")?;
         let (field_id, field) = self.find_searchable_field(name)?;
-        if !field.is_attribute() {
+        let is_text = matches!(field.kind, FieldKind::Text { .. });
+        if is_text {
+            self.raise_class(RequestClass::Keyword);
+        } else if !field.is_attribute() {
             return Err(create_field_type_error(field));
         }
         let mut options = Options::new("range", body)?;
@@ -246,6 +249,9 @@ impl QueryParser<'_> {
             let bound = year.as_ref().unwrap_or(bound);
             if *bound == JsonValue::Null {
                 return Ok(Some(Bound::Unbounded));
+            } else if is_text {
+                let token = Scalar::String(bound.expect_text(name)?.to_owned());
+                return Ok(Operand::Exact(token).into_bound(is_lower, is_inclusive));
             }
             let operand = match operands.parse_bound(bound)? {
                 Operand::Exact(Scalar::String(text)) => {
@@ -260,7 +266,14 @@ impl QueryParser<'_> {
         };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;
-        options.finish_query(create_range(field_id, lower, upper))
+        options.finish_query(match (lower, upper) {
+            (Some(lower), Some(upper)) if is_text => Query::Range {
+                field_id,
+                lower,
+                upper,
+            },
+            (lower, upper) => create_range(field_id, lower, upper),
+        })
     }
 
     pub(super) fn parse_ids(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -274,13 +287,12 @@ impl QueryParser<'_> {
 
     /// Fails if `exists` on `pattern` skips a field with `store: true`, which OpenSearch finds without an index.
     fn check_skipped_fields(&self, pattern: &str, skipped_names: &[&str]) -> Result<()> {
-        let definition = self.scope.and_then(|scope| scope.definition.as_ref());
-        let Some(definition) = definition.filter(|_| !skipped_names.is_empty()) else {
+        if skipped_names.is_empty() {
+            return Ok(());
+        }
+        let Some(mappings) = self.find_mappings()? else {
             return Ok(());
         };
-        let mappings =
-            (self.mappings).get_or_init(|| JsonValue::parse_text(&definition.mappings_json));
-        let mappings = mappings.as_ref().map_err(Error::clone)?;
         match skipped_names.iter().find(|name| is_stored(mappings, name)) {
             Some(name) => Err(Error::invalid_request(format!(
                 "[exists] on [{pattern:.300}] covers the field [{name:.300}], which is stored but not searchable; \

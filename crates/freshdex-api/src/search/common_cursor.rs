@@ -9,7 +9,7 @@ use freshdex_core::json::JsonValue;
 use freshdex_core::schema::FieldKind;
 use freshdex_core::search::{SortKey, SortValue};
 use freshdex_core::value::Scalar;
-use freshdex_core::{Error, IndexDefinition, Result, Schema};
+use freshdex_core::{IndexDefinition, Result, Schema};
 
 use super::merge::{CommonValue, is_number};
 use super::sort::{get_missing_float_text, get_value_kind, write_scalar};
@@ -51,7 +51,12 @@ pub(super) fn find_common_kinds(
 ) -> Vec<Option<FieldKind>> {
     let first_kinds = kinds_by_index.next().unwrap_or_default();
     let mut common_kinds = vec![None; first_kinds.len()];
-    let is_integer = |kind| matches!(kind, FieldKind::Integer | FieldKind::Long);
+    let is_integer = |kind| {
+        matches!(
+            kind,
+            FieldKind::Integer | FieldKind::Long | FieldKind::Date | FieldKind::Boolean
+        )
+    };
     for kinds in kinds_by_index {
         for ((common, &first), kind) in common_kinds.iter_mut().zip(&first_kinds).zip(kinds) {
             if kind != first && is_number(kind) && is_number(first) {
@@ -163,7 +168,7 @@ fn find_last_integer(
 }
 
 /// Returns the `search_after` of one index, which ends with the first value that no row of the index can have.
-pub(super) fn join_positions(positions: Vec<CursorPosition>) -> Result<Option<Vec<SortValue>>> {
+pub(super) fn join_positions(positions: Vec<CursorPosition>) -> Option<Vec<SortValue>> {
     let mut values = Vec::new();
     for position in positions {
         match position {
@@ -172,14 +177,12 @@ pub(super) fn join_positions(positions: Vec<CursorPosition>) -> Result<Option<Ve
                 values.push(value);
                 break;
             }
-            CursorPosition::BeforeAll if values.is_empty() => return Ok(None),
+            CursorPosition::BeforeAll if values.is_empty() => return None,
             CursorPosition::BeforeAll => {
-                return Err(Error::invalid_request(format!(
-                    "value {} of [search_after] exceeds the 64-bit integers of its field in one of the indexes",
-                    values.len() + 1
-                )));
+                values.push(Some(Scalar::Float(f64::INFINITY)));
+                break;
             }
         }
     }
-    Ok(Some(values))
+    Some(values)
 }

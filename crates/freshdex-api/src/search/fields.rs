@@ -296,14 +296,21 @@ impl FieldOptions {
 }
 
 pub(super) fn is_stored(mappings: &JsonValue<'_>, name: &str) -> bool {
-    let mapping = name.split('.').try_fold(mappings, |parent, key| {
-        parent
-            .find_member("properties")
-            .or(parent.find_member("fields"))?
-            .find_member(key)
-    });
-    let flag = mapping.and_then(|mapping| mapping.find_member("store"));
+    let flag = find_mapping(mappings, name).and_then(|mapping| mapping.find_member("store"));
     flag.is_some_and(|flag| flag.expect_boolean("store") == Ok(true))
+}
+
+/// Finds the mapping of the field `name`. A key of `properties` can have dots.
+pub(super) fn find_mapping<'m, 'a>(
+    parent: &'m JsonValue<'a>,
+    name: &str,
+) -> Option<&'m JsonValue<'a>> {
+    let children = (parent.find_member("properties")).or(parent.find_member("fields"))?;
+    children.find_member(name).or_else(|| {
+        (name.match_indices('.')).find_map(|(length, _)| {
+            find_mapping(children.find_member(&name[..length])?, &name[length + 1..])
+        })
+    })
 }
 
 fn validate_doc_values(field: &Field, form: &Form) -> Result<()> {

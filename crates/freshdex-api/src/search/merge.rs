@@ -144,9 +144,13 @@ impl IndexResult {
     }
 }
 
+/// Returns whether the sort values of `kind` are numbers.
 pub(super) fn is_number(kind: FieldKind) -> bool {
     use FieldKind::*;
-    matches!(kind, Integer | Long | Float | Double | ScaledFloat { .. })
+    matches!(
+        kind,
+        Integer | Long | Float | Double | ScaledFloat { .. } | Date | Boolean
+    )
 }
 
 /// Returns whether values of the two types have a common order.

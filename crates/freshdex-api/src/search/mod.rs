@@ -31,6 +31,7 @@ mod script_fields;
 mod scroll;
 mod sort;
 mod suggest;
+mod terms_set;
 mod text_query;
 mod token_graph;
 mod vector_query;

@@ -16,6 +16,14 @@ const SCORE_MODES: [(&str, ChildScoreMode); 5] = [
     ("none", ChildScoreMode::None),
 ];
 
+/// A `nested` clause within another one matches only the children of that one, and none of their ancestors.
+fn remove_nested_clauses(query: &mut Query) {
+    match query {
+        Query::Nested(_) => *query = Query::MatchNone,
+        _ => query.list_children_mut().for_each(remove_nested_clauses),
+    }
+}
+
 impl QueryParser<'_> {
     /// Returns the id of the nested object at `path`.
     pub(super) fn parse_nested_path(&self, path: &JsonValue<'_>) -> Result<FieldId> {
@@ -118,7 +126,8 @@ impl QueryParser<'_> {
             }
             None => self.inner_hits.truncate(first_child),
         }
-        let inner_names = std::mem::replace(&mut self.named_queries, outer_names);
+        let mut inner_names = std::mem::replace(&mut self.named_queries, outer_names);
+        inner_names.values_mut().for_each(remove_nested_clauses);
         self.named_queries.extend(inner_names);
         options.finish_query(Query::Nested(NestedQuery {
             object_id,

@@ -1,5 +1,6 @@
 //! Parses the queries that stand for many terms: `prefix`, `wildcard`, `regexp` and `fuzzy`.
 
+use freshdex_analysis::NULL_REPLACEMENT;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::Query;
@@ -118,10 +119,10 @@ impl<'a> QueryParser<'a> {
             "wildcard" => self.create_wildcard_query(field_id, text, syntax, |parser, part| {
                 parser.normalize_keyword(field_id, part)
             })?,
-            "prefix" if !syntax.is_case_insensitive => Query::Prefix {
-                field_id,
-                prefix: self.normalize_keyword(field_id, text)?,
-            },
+            "prefix" if !syntax.is_case_insensitive => {
+                let prefix = self.normalize_keyword(field_id, text)?;
+                self.create_prefix_query(field_id, &prefix)
+            }
             _ => {
                 let text = self.normalize_keyword(field_id, text)?;
                 let suffix = if query_type == "prefix" { ".*" } else { "" };
@@ -131,6 +132,21 @@ impl<'a> QueryParser<'a> {
             }
         };
         options.finish_query(query)
+    }
+
+    /// Returns what stands for U+0000 in the terms of a field.
+    fn get_null_character(&self, field_id: FieldId) -> &'static str {
+        match self.schema.get_field(field_id).kind {
+            FieldKind::Text { .. } => NULL_REPLACEMENT,
+            _ => "\0",
+        }
+    }
+
+    pub(super) fn create_prefix_query(&self, field_id: FieldId, prefix: &str) -> Query {
+        Query::Prefix {
+            field_id,
+            prefix: prefix.replace('\0', self.get_null_character(field_id)),
+        }
     }
 
     /// `normalize` converts the text between two wildcards.
@@ -174,10 +190,7 @@ impl<'a> QueryParser<'a> {
                 if !syntax.is_case_insensitive
                     && self.schema.find_prefix_field(field_id, prefix).is_none() =>
             {
-                Ok(Query::Prefix {
-                    field_id,
-                    prefix: prefix.clone(),
-                })
+                Ok(self.create_prefix_query(field_id, prefix))
             }
             _ => self.create_pattern_query(field_id, pattern, |_| {
                 Ok(parts
@@ -200,6 +213,9 @@ impl<'a> QueryParser<'a> {
             MAX_REGEX_LENGTH,
         )?;
         let regex = translate(pattern).map_err(|problem| create_pattern_error(pattern, problem))?;
+        let [null, indexed_null] = ["\0", self.get_null_character(field_id)]
+            .map(|text| PatternSyntax::default().translate_literal(text));
+        let regex = regex.replace(&null, &indexed_null);
         let automaton = TermPattern::compile_regex(&regex)
             .map_err(|problem| create_pattern_error(pattern, problem))?;
         self.pattern_bytes += automaton.get_size_bytes();
@@ -230,7 +246,10 @@ impl<'a> QueryParser<'a> {
         token: &str,
         fuzziness: Fuzziness,
     ) -> Result<Query> {
-        match fuzziness.create_query(field_id, token) {
+        match fuzziness.create_query(
+            field_id,
+            &token.replace('\0', self.get_null_character(field_id)),
+        ) {
             Some(query) => self
                 .count_expansions(fuzziness.max_expansions as usize)
                 .map(|()| query),

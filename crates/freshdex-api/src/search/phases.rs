@@ -20,8 +20,9 @@ const DEFAULT_RESCORE_WINDOW: u32 = 10;
 const MAX_NAMED_QUERY_BYTES: usize = 4 << 20;
 
 /// The types whose options are in the object of their field.
-const FIELD_QUERY_TYPES: [&str; 11] = [
+const FIELD_QUERY_TYPES: [&str; 12] = [
     "term",
+    "terms_set",
     "range",
     "prefix",
     "wildcard",
@@ -98,8 +99,8 @@ impl QueryParser<'_> {
         let query = self.parse_query_body(query_type, body)?;
         if *name != JsonValue::Null {
             self.version_4_feature = Some("[_name]");
-            self.named_queries
-                .insert(name.expect_text("_name")?.to_owned(), query.clone());
+            let named_query = self.restrict_secondary_query(query.clone());
+            (self.named_queries).insert(name.expect_text("_name")?.to_owned(), named_query);
         }
         Ok(query)
     }
@@ -121,6 +122,22 @@ impl QueryParser<'_> {
             )));
         }
         if let Some(filter) = options.take_optional("filter") {
+            // A named subquery must find the same nearest rows as its copy here.
+            let names = Vec::from_iter(
+                (self.named_queries.iter())
+                    .filter(|(_, named)| {
+                        queries
+                            .iter()
+                            .any(|query| self.restrict_secondary_query(query.clone()) == **named)
+                    })
+                    .map(|(name, _)| name.clone()),
+            );
+            for name in names {
+                let filter = self.parse_query(filter)?;
+                if let Some(named) = self.named_queries.remove(&name) {
+                    self.named_queries.insert(name, add_filter(named, filter));
+                }
+            }
             let filtered = queries
                 .into_iter()
                 .map(|query| Ok(add_filter(query, self.parse_query(filter)?)));
@@ -176,7 +193,8 @@ impl QueryParser<'_> {
             window_size: outer_options
                 .take_integer("window_size", 0..=MAX_RESCORE_WINDOW)?
                 .unwrap_or(DEFAULT_RESCORE_WINDOW),
-            query: self.parse_query(options.take_required("rescore_query")?)?,
+            query: (self.parse_query(options.take_required("rescore_query")?))
+                .map(|query| self.restrict_secondary_query(query))?,
             score_mode: options.take_choice("score_mode", &modes)?.unwrap_or(Sum),
         };
         outer_options

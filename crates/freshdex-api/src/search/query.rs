@@ -321,6 +321,7 @@ impl<'a> QueryParser<'a> {
             "regexp" => ("[regexp]", self.parse_pattern(query_type, body)),
             "geo_distance" => ("[geo_distance]", self.parse_geo_distance(options?)),
             "geo_bounding_box" => ("[geo_bounding_box]", self.parse_geo_bounding_box(options?)),
+            "terms_set" => ("[terms_set]", self.parse_terms_set(body)),
             "fuzzy" => ("[fuzzy]", self.parse_fuzzy(body)),
             "boosting" => ("[boosting]", self.parse_boosting(options?)),
             "more_like_this" => ("[more_like_this]", self.parse_more_like_this(options?)),

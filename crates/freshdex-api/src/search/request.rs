@@ -147,17 +147,18 @@ pub fn parse_search(
     (search.format.query_names, phases.named_queries) = std::mem::take(&mut queries.named_queries)
         .into_iter()
         .unzip();
+    // The filter of an alias is not highlighted.
+    let highlighter = (body.find_member("highlight"))
+        .filter(|value| **value != JsonValue::Null)
+        .map(|options| Highlighter::parse_options(schema, options, &search.request.query))
+        .transpose()?;
     queries.apply_scope(&mut search.request.query, is_hybrid, index_boost)?;
     search.add_parser_results(queries);
     let has_only_suggesters = !phases.suggesters.is_empty()
         && body.find_member("query").is_none()
         && search.request.aggregations.is_empty();
     search.request.phases = (phases != SearchPhases::default()).then(|| Box::new(phases));
-    if let Some(options) = body
-        .find_member("highlight")
-        .filter(|value| **value != JsonValue::Null)
-    {
-        let highlighter = Highlighter::parse_options(schema, options, &search.request.query)?;
+    if let Some(highlighter) = highlighter {
         search.version_4_feature = search
             .version_4_feature
             .or(highlighter.find_version_4_feature());

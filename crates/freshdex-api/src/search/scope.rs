@@ -134,6 +134,16 @@ impl<'a> QueryParser<'a> {
         self.scope.is_some_and(|scope| scope.is_change)
     }
 
+    /// Returns the mappings of the index, for the parameters that its schema lacks.
+    pub(super) fn find_mappings(&self) -> Result<Option<&JsonValue<'a>>> {
+        let Some(definition) = self.scope.and_then(|scope| scope.definition.as_ref()) else {
+            return Ok(None);
+        };
+        let mappings =
+            (self.mappings).get_or_init(|| JsonValue::parse_text(&definition.mappings_json));
+        mappings.as_ref().map(Some).map_err(Error::clone)
+    }
+
     /// Must precede the other parts of the request.
     pub(super) fn enter_scope(&mut self, scope: &'a SearchScope) -> Result<()> {
         self.scope = Some(scope);
@@ -142,6 +152,7 @@ impl<'a> QueryParser<'a> {
             .map(|(name, json)| self.parse_alias_filter(name, json));
         let filters: Vec<_> = filters.collect::<Result<_>>()?;
         self.named_queries.clear();
+        self.inner_hits.clear();
         self.permission = scope.permission.clone();
         self.alias_filter = match <[_; 1]>::try_from(filters) {
             Ok([filter]) => Some(filter),
@@ -174,6 +185,14 @@ impl<'a> QueryParser<'a> {
             *query = apply_boost(std::mem::replace(query, Query::MatchNone), boost);
         }
         Ok(())
+    }
+
+    /// Applies the filter of the aliases to the vector searches of a query that only scores or describes hits.
+    pub(super) fn restrict_secondary_query(&self, mut query: Query) -> Query {
+        if let Some(filter) = &self.alias_filter {
+            restrict_vector_searches(&mut query, filter);
+        }
+        query
     }
 
     /// Returns the query for a condition on `_index`, which holds if one of `patterns` names the index or an alias of it.

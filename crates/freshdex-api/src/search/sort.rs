@@ -198,6 +198,23 @@ pub(super) fn get_value_kind(schema: &Schema, key: &SortKey) -> FieldKind {
     }
 }
 
+/// Returns the number that OpenSearch shows for a missing sum of `integer` values. It lies among the sums, so a hit shows
+/// an equal sum as a string.
+fn find_missing_sum(schema: &Schema, key: &SortKey) -> Option<i64> {
+    let field_id = match &key.target {
+        SortTarget::Field(field_id) => *field_id,
+        SortTarget::Nested(sort) => sort.field_id,
+        _ => return None,
+    };
+    let extreme = if key.is_missing_highest() {
+        i32::MAX
+    } else {
+        i32::MIN
+    };
+    (key.mode == Some(ValueMode::Sum) && schema.get_field(field_id).kind == FieldKind::Integer)
+        .then_some(extreme.into())
+}
+
 pub(super) fn parse_is_descending(order: &JsonValue<'_>) -> Result<bool> {
     match order.get_scalar_text() {
         Some(text) if text.eq_ignore_ascii_case("asc") => Ok(false),
@@ -237,7 +254,7 @@ pub(super) fn parse_search_after(
         _ => parse_sort_value(schema, clock, key, value).map(CursorPosition::At),
     };
     let positions = keys.iter().zip(elements).enumerate().map(parse_position);
-    join_positions(positions.collect::<Result<_>>()?)
+    Ok(join_positions(positions.collect::<Result<_>>()?))
 }
 
 fn parse_sort_value(
@@ -286,7 +303,19 @@ fn parse_sort_value(
     Ok(Some(match kind {
         FieldKind::Keyword { .. } => Scalar::String(text.to_owned()),
         _ if is_missing => return Ok(None),
-        _ if kind != field.kind => Scalar::Float(value.expect_float("search_after")?),
+        FieldKind::Double if kind != field.kind => {
+            Scalar::Float(value.expect_float("search_after")?)
+        }
+        FieldKind::Long
+            if kind != field.kind
+                && matches!(value, JsonValue::Number(_))
+                && integer == find_missing_sum(schema, key) =>
+        {
+            return Ok(None);
+        }
+        FieldKind::Long if kind != field.kind => Scalar::Integer(
+            integer.ok_or_else(|| value.create_type_error("search_after", "a 64-bit integer"))?,
+        ),
         // A hit shows milliseconds, whatever the field's format.
         FieldKind::Date => Scalar::Integer(match (value, integer) {
             (JsonValue::Number(_), Some(millis)) => millis,
@@ -337,9 +366,13 @@ pub(super) fn write_sort_value(
     if let Some(common_kind) = common_kind {
         return write_common_value(output, key, [kind, common_kind], value);
     }
+    let missing_sum = find_missing_sum(schema, key);
     match (value, kind) {
+        (&Some(Scalar::Integer(sum)), _) if Some(sum) == missing_sum => {
+            output.push_string(&sum.to_string())
+        }
         (None, _) if kind.has_keywords() => output.push_raw("null"),
-        (None, _) => match key.get_missing_integer(kind) {
+        (None, _) => match missing_sum.or(key.get_missing_integer(kind)) {
             Some(integer) => output.push_integer(integer),
             None => output.push_string(get_missing_float_text(key)),
         },

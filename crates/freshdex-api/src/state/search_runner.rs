@@ -226,8 +226,7 @@ pub async fn parse_body(
     let work =
         move || parse_and_check().map_err(|error| ApiError::with_type("parsing_exception", error));
     let search = api.body_reader.run_sized_work(size_bytes, work).await?;
-    if search.request.has_partial_cursor() {
-        let feature = "[search_after] on a field whose numeric type differs between indexes";
+    if let Some(feature) = search.request.find_version_5_feature() {
         (api.service.get_cluster_version()).check_feature(ClusterVersion::V5, feature)?;
     }
     match search.version_4_feature {

@@ -344,8 +344,8 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
             "limit of 65536",
         ),
         (
-            json!({"range": {"title": {"gt": "a"}}}),
-            "[title] does not support",
+            json!({"range": {"embedding": {"gt": "a"}}}),
+            "[embedding] does not support",
         ),
         (
             json!({"range": {"updated": {"gt": "soon"}}}),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::catalog::CatalogChange;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::Pool;
@@ -36,8 +37,9 @@ pub(super) struct MappingMerge {
 fn merge_definition(
     definition: &IndexDefinition,
     change: &CatalogChange,
+    cluster_version: ClusterVersion,
 ) -> Result<Option<IndexDefinition>> {
-    let merged = match change {
+    let mut merged = match change {
         CatalogChange::AddNewFields { documents, .. } => definition.add_new_fields(documents)?,
         CatalogChange::MergeMappings { mappings_json, .. } => {
             definition.merge_mappings(mappings_json)?
@@ -47,6 +49,10 @@ fn merge_definition(
         } => definition.apply_rebuild_action(action, *now_millis)?,
         _ => return Ok(None),
     };
+    // A rebuild chooses its own version.
+    if cluster_version >= ClusterVersion::V5 && !matches!(change, CatalogChange::Rebuild { .. }) {
+        merged.schema.raise_analysis_version(&definition.schema);
+    }
     Ok((merged != *definition).then_some(merged))
 }
 
@@ -132,6 +138,7 @@ impl Coordinator {
                 let indexes = self.list_merged_indexes(&merge.change);
                 merge.indexes = indexes.clone().unwrap_or_default();
                 let (change, delay) = (merge.change.clone(), merge.delay);
+                let cluster_version = self.state.get_cluster_version();
                 merge.task = Some(StoreTask::spawn(&self.host, |host| async move {
                     if let Some(delay) = delay {
                         host.runtime.sleep(delay).await;
@@ -140,7 +147,8 @@ impl Coordinator {
                     let mut definitions = Vec::new();
                     for index in indexes? {
                         let change = change.clone();
-                        let job = move || merge_definition(&index.definition, &change);
+                        let job =
+                            move || merge_definition(&index.definition, &change, cluster_version);
                         definitions.push(host.runtime.run_job(Pool::Catalog, job).await?);
                     }
                     Ok(definitions)

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use freshdex_core::Result;
 use freshdex_core::phases::SearchPhases;
+use freshdex_core::query::Query;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_query::{
     IndexReader, LookupResult, MergedResult, RankedRow, TermLookup, add_lookup_results, run_phases,
@@ -44,6 +46,15 @@ impl IndexReader for PlanReader<'_> {
                 .await
         }
         .boxed()
+    }
+
+    async fn collect_statistics(&self, query: Query) -> Result<ScoringStatistics> {
+        let request = Arc::new(SearchRequest {
+            statistics: ScoringStatistics::Index,
+            ..SearchRequest::new(query, 1)
+        });
+        let request = self.gateway.resolve_statistics(self.plan, &request).await?;
+        Ok(Arc::unwrap_or_clone(request).statistics)
     }
 
     async fn look_up_terms(&self, lookups: Vec<TermLookup>) -> Result<Vec<LookupResult>> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshdex_core::Result;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::scoring::{ScoringStatistics, TextStatistics};
 use freshdex_core::search::SearchRequest;
 use freshdex_query::check_shared_statistics;
@@ -27,7 +28,8 @@ impl Gateway {
             .assignments
             .iter()
             .map(|assignment| assignment.shard_ids.len());
-        if shard_counts.sum::<usize>() > 1 {
+        let is_complete = self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V5;
+        if !is_complete && shard_counts.sum::<usize>() > 1 {
             check_shared_statistics(request)?;
         }
         let mut calls = Vec::new();
@@ -46,7 +48,10 @@ impl Gateway {
             }
         }
         Ok(Arc::new(SearchRequest {
-            statistics: ScoringStatistics::Collected(statistics),
+            statistics: match is_complete {
+                true => ScoringStatistics::Complete(statistics),
+                false => ScoringStatistics::Collected(statistics),
+            },
             ..SearchRequest::clone(request)
         }))
     }

@@ -1,7 +1,7 @@
 //! Fetches the documents of `top_hits` after the merge, when it is known which buckets the response has.
 
 use freshdex_core::Result;
-use freshdex_core::aggregation::{Aggregation, AggregationKind, AggregationResult, TopHits};
+use freshdex_core::aggregation::add_hit_lists;
 use freshdex_core::inner_hits::InnerHitList;
 use freshdex_core::search::{PhaseResults, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_query::{RankedRow, describe_hits};
@@ -10,34 +10,6 @@ use super::Gateway;
 use super::phases::PlanReader;
 use super::scatter::ReadPlan;
 use crate::replica::read::expect_document;
-
-/// The request of one `top_hits` aggregation, and its results in all buckets.
-type HitLists<'a> = (&'a SearchRequest, Vec<&'a mut TopHits>);
-
-fn add_hit_lists<'a>(
-    aggregations: &'a [Aggregation],
-    results: &'a mut [AggregationResult],
-    lists: &mut Vec<HitLists<'a>>,
-) {
-    for (aggregation, result) in aggregations.iter().zip(results) {
-        match (&aggregation.kind, result) {
-            (AggregationKind::TopHits(request), AggregationResult::Hits(hits)) => {
-                match lists
-                    .iter_mut()
-                    .find(|(other, _)| std::ptr::eq(*other, &**request))
-                {
-                    Some((_, results)) => results.push(hits),
-                    None => lists.push((request, vec![hits])),
-                }
-            }
-            (_, result) => {
-                for bucket in result.find_buckets_mut().into_iter().flatten() {
-                    add_hit_lists(&aggregation.children, &mut bucket.children, lists);
-                }
-            }
-        }
-    }
-}
 
 impl Gateway {
     /// The documents share the source limit of `request` with its hits.

@@ -175,14 +175,14 @@ fn have_common_match(left: &str, right: &str) -> bool {
         && (left_suffix.ends_with(right_suffix) || right_suffix.ends_with(left_suffix))
 }
 
-/// Replaces what only a template may have: a stored-only field becomes a disabled object, and a text field
-/// keeps its norms.
+/// Replaces what only a template may have: a stored-only field becomes a disabled object, and below cluster
+/// version 4, a text field keeps its norms.
 fn adapt_mappings(value: &mut JsonValue<'_>, version: ClusterVersion) {
     match value
         .find_member("type")
         .and_then(JsonValue::get_scalar_text)
     {
-        Some("text") => drop(value.remove_member("norms")),
+        Some("text") if version < ClusterVersion::V4 => drop(value.remove_member("norms")),
         _ if has_stored_only_type(value, version) => *value = create_stored_only_mapping(value),
         _ => {}
     }

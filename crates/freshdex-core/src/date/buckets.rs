@@ -162,6 +162,29 @@ impl DateBuckets {
         start.checked_add(self.offset_millis)
     }
 
+    /// Returns the instants at which the clocks returned to the previous day, so that a bucket can resume after the next one.
+    pub fn list_date_reversals(&self) -> Vec<i64> {
+        /// From 2038 on, the rules only repeat, and none of them has a reversal.
+        const END_SECONDS: i64 = i32::MAX as i64;
+        if matches!(self.interval, DateInterval::Fixed(_)) {
+            return Vec::new();
+        }
+        let rules = &self.time_zone.rules;
+        let mut previous_offset = rules.to_offset(Timestamp::MIN);
+        let transitions = (rules.following(Timestamp::MIN))
+            .take_while(|transition| transition.timestamp().as_second() < END_SECONDS);
+        let find_reversal = |transition: jiff::tz::TimeZoneTransition<'_>| {
+            let millis = transition.timestamp().as_millisecond();
+            let get_day = |millis: i64, offset: Offset| {
+                (millis + i64::from(offset.seconds()) * 1000).div_euclid(MILLIS_PER_DAY)
+            };
+            let old_offset = std::mem::replace(&mut previous_offset, transition.offset());
+            (get_day(millis, transition.offset()) < get_day(millis - 1, old_offset))
+                .then(|| millis.saturating_add(self.offset_millis))
+        };
+        transitions.filter_map(find_reversal).collect()
+    }
+
     /// Returns the key of the bucket after the one with `key`.
     pub fn find_next_key(&self, key: i64) -> Option<i64> {
         let mut instant = key;

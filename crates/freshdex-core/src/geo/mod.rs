@@ -31,6 +31,28 @@ impl GeoPoint {
         (-90.0..=90.0).contains(&self.latitude) && (-180.0..=180.0).contains(&self.longitude)
     }
 
+    /// Returns the valid point that lies where this one does, if its coordinates continue across the poles and the date line.
+    pub fn normalize_coordinates(self) -> Self {
+        if self.is_valid() {
+            return self;
+        }
+        let wrap_degrees = |degrees: f64| match degrees % 360.0 {
+            degrees if degrees <= -180.0 => degrees + 360.0,
+            degrees if degrees > 180.0 => degrees - 360.0,
+            degrees => degrees,
+        };
+        let (latitude, longitude) = match wrap_degrees(self.latitude) {
+            latitude if latitude.abs() > 90.0 => {
+                (180f64.copysign(latitude) - latitude, self.longitude + 180.0)
+            }
+            latitude => (latitude, self.longitude),
+        };
+        Self {
+            latitude,
+            longitude: wrap_degrees(longitude),
+        }
+    }
+
     /// Rounds both coordinates down, by less than a centimeter. The function is part of the stored format.
     pub fn encode_cell(self) -> i64 {
         join_coordinates(

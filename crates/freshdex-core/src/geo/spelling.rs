@@ -67,9 +67,14 @@ impl GeoPoint {
 
     /// Returns `None` unless `value` is one valid point.
     pub fn read_value(value: &JsonValue<'_>) -> Option<Self> {
+        Self::read_unchecked_value(value).filter(|point| point.is_valid())
+    }
+
+    /// Like [`Self::read_value`], but the coordinates can be any numbers.
+    pub fn read_unchecked_value(value: &JsonValue<'_>) -> Option<Self> {
         let find_member = |key| value.find_member(key);
         match value {
-            JsonValue::String(text) => Self::read_text(text),
+            JsonValue::String(text) => Self::read_unchecked_text(text),
             JsonValue::Array(elements) if Self::is_coordinate_array(value) => {
                 let [longitude, latitude] = take_coordinates(elements.iter().map(parse_number))?;
                 Self::from_degrees(latitude, longitude)
@@ -84,7 +89,8 @@ impl GeoPoint {
                 ),
                 Some(name) if name.get_scalar_text()?.eq_ignore_ascii_case("point") => {
                     let coordinates = find_member("coordinates")?;
-                    Self::is_coordinate_array(coordinates).then(|| Self::read_value(coordinates))?
+                    Self::is_coordinate_array(coordinates)
+                        .then(|| Self::read_unchecked_value(coordinates))?
                 }
                 Some(_) => None,
             },
@@ -94,9 +100,15 @@ impl GeoPoint {
 
     /// Like [`Self::read_value`], for the text of a JSON string.
     pub fn read_text(text: &str) -> Option<Self> {
+        Self::read_unchecked_text(text).filter(|point| point.is_valid())
+    }
+
+    /// Like [`Self::read_text`], but the coordinates can be any numbers.
+    pub fn read_unchecked_text(text: &str) -> Option<Self> {
         if let Some(numbers) = parse_wkt_numbers("point", text) {
             let [longitude, latitude] = take_coordinates(numbers.into_iter().map(Some))?;
-            return Self::from_degrees(latitude, longitude);
+            // As in OpenSearch, well-known text is never out of range.
+            return Self::from_degrees(latitude, longitude).filter(|point| point.is_valid());
         }
         if !text.contains(',') {
             return Some(decode_geohash(text)?[0]);
@@ -111,6 +123,5 @@ impl GeoPoint {
             latitude,
             longitude,
         })
-        .filter(|point| point.is_valid())
     }
 }

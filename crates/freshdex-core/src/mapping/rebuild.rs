@@ -67,7 +67,8 @@ impl IndexDefinition {
                 if (self.schema.rebuild_task.as_ref())
                     .is_none_or(|task| task.number != *task_number)
                 {
-                    definition.start_task(*task_number, request_json, now_millis)?;
+                    let is_version_5 = matches!(action, RebuildAction::StartWithPatterns { .. });
+                    definition.start_task(*task_number, request_json, is_version_5, now_millis)?;
                 }
                 if let RebuildAction::StartWithPatterns { index_patterns, .. } = action
                     && let Some(task) = &mut definition.schema.rebuild_task
@@ -118,7 +119,13 @@ impl IndexDefinition {
         Ok(definition)
     }
 
-    fn start_task(&mut self, number: u64, request_json: &str, start_millis: u64) -> Result<()> {
+    fn start_task(
+        &mut self,
+        number: u64,
+        request_json: &str,
+        may_raise_analysis_version: bool,
+        start_millis: u64,
+    ) -> Result<()> {
         if self.schema.pending_mapping.is_some() || self.schema.find_running_task().is_some() {
             return Err(Error::invalid_request(format!(
                 "index [{}] has a running rebuild; wait for its task, or cancel it",
@@ -126,7 +133,14 @@ impl IndexDefinition {
             )));
         }
         let request_json = &remove_unchanged_parts(self, request_json)?;
-        let target = RebuildTarget::new(self, request_json)?;
+        let mut target = RebuildTarget::new(self, request_json, false)?;
+        // The earlier version remains if a rebuild cannot replace one of the fields that depend on it.
+        if may_raise_analysis_version
+            && target.schema.has_outdated_tokens()
+            && let Ok(latest_target) = RebuildTarget::new(self, request_json, true)
+        {
+            target = latest_target;
+        }
         self.schema.add_pending_fields(&target, request_json)?;
         self.schema.rebuild_task = Some(Box::new(RebuildTask {
             number,
@@ -141,7 +155,9 @@ impl IndexDefinition {
     /// Returns `None` if the rebuild has started again, because the mapping or the settings have changed meanwhile.
     fn complete_rebuild(&mut self) -> Result<Option<RebuildOutcome>> {
         let request_json = self.schema.get_pending_mapping().request_json.clone();
-        let target = RebuildTarget::new(self, &request_json)?;
+        let analysis = &self.schema.get_pending_mapping().analysis;
+        let has_latest_analysis = analysis == analysis.get_latest_version();
+        let target = RebuildTarget::new(self, &request_json, has_latest_analysis)?;
         if self.schema.has_pending_fields_of(&target) {
             self.schema.adopt_target(&target)?;
             self.mappings_json = target.mappings_json;

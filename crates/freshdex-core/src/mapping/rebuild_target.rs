@@ -130,14 +130,18 @@ fn replace_properties<'a>(mapping: &mut JsonValue<'a>, update: JsonValue<'a>) ->
 
 impl RebuildTarget {
     /// `request_json` is a result of [`super::rebuild_body::remove_unchanged_parts`].
-    pub fn new(definition: &IndexDefinition, request_json: &str) -> Result<Self> {
+    pub fn new(
+        definition: &IndexDefinition,
+        request_json: &str,
+        raises_analysis_version: bool,
+    ) -> Result<Self> {
         let live = &definition.schema;
         let mut schema = Schema {
             settings: live.settings.clone(),
             limits: live.limits,
             ..Schema::default()
         };
-        let mut mappings = JsonValue::parse_text(&definition.mappings_json)?;
+        let mut mappings = definition.parse_effective_mappings()?;
         nest_dotted_names("", &mut mappings)?;
         for (key, mut value) in
             parse_optional_body(request_json.as_bytes())?.into_members("request body")?
@@ -160,6 +164,9 @@ impl RebuildTarget {
                 }
                 _ => return Err(create_unsupported_error(&key, "rebuild")),
             }
+        }
+        if raises_analysis_version {
+            schema.settings.analysis = schema.settings.analysis.get_latest_version().clone();
         }
         restore_dotted_names(live, "", &mut mappings);
         let mappings_json = mappings.to_string();

@@ -144,8 +144,7 @@ impl IndexDefinition {
             ..Schema::default()
         };
         remapped.limits.field_count = MAX_EXISTING_FIELD_COUNT;
-        SchemaBuilder::new(&mut remapped)
-            .add_mappings(&JsonValue::parse_text(&self.mappings_json)?, false)?;
+        SchemaBuilder::new(&mut remapped).add_mappings(&self.parse_effective_mappings()?, false)?;
         let mut names = std::collections::BTreeMap::new();
         for field in &mut self.schema.fields {
             if let Some(field_id) = remapped.find_field(&field.name) {

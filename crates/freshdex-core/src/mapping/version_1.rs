@@ -16,6 +16,27 @@ impl<'de> Deserialize<'de> for IndexDefinition {
     }
 }
 
+impl IndexDefinition {
+    /// Returns the mappings without `index_phrases`, which that version accepted without effect and a new field refuses.
+    pub(super) fn parse_effective_mappings(&self) -> Result<JsonValue<'_>> {
+        let mut mappings = JsonValue::parse_text(&self.mappings_json)?;
+        remove_index_phrases(&mut mappings);
+        Ok(mappings)
+    }
+}
+
+fn remove_index_phrases(mapping: &mut JsonValue<'_>) {
+    let key = "index_phrases";
+    if (mapping.find_member(key)).is_some_and(|value| value.expect_boolean(key) == Ok(true)) {
+        mapping.remove_member(key);
+    }
+    for key in ["properties", "fields"] {
+        if let Some(JsonValue::Object(children)) = mapping.find_member_mut(key) {
+            (children.iter_mut()).for_each(|(_, child)| remove_index_phrases(child));
+        }
+    }
+}
+
 fn complete_definition(definition: &mut IndexDefinition) -> Result<()> {
     let schema = &mut definition.schema;
     if !schema.objects.is_empty() {

@@ -39,11 +39,8 @@ impl Schema {
         {
             return Some("[rebuild]".to_owned());
         }
-        let key = (self.settings.values.keys().next().map(String::as_str)).or((!self
-            .settings
-            .analysis
-            .is_empty())
-        .then_some("analysis"));
+        let key = (self.settings.values.keys().next().map(String::as_str))
+            .or((!is_default(&self.settings.analysis)).then_some("analysis"));
         if let Some(key) = key {
             return Some(format!("setting [index.{key}]"));
         }

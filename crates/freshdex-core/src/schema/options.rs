@@ -210,7 +210,7 @@ impl Schema {
     /// Returns the analyzer that the settings define under `name`, or else the predefined one.
     pub fn find_analyzer(&self, name: &str) -> Result<TextAnalyzer> {
         Ok(TextAnalyzer::Pipeline(
-            self.settings.analysis.get_analyzer(name)?.clone(),
+            self.get_request_analyzer(name)?.clone(),
         ))
     }
 
@@ -259,6 +259,9 @@ impl Schema {
         else {
             return self.get_index_analyzer(field);
         };
+        if options.shingles.is_none() {
+            return self.find_analyzer(name);
+        }
         let shingles = options.shingles.map(|shingles| Shingles {
             has_prefixes: false,
             ..shingles

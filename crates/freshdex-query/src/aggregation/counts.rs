@@ -106,6 +106,11 @@ pub(super) trait Bucketing {
     fn export_key(&self, key: i64) -> i64 {
         key
     }
+
+    /// Returns whether the values of each bucket are one range.
+    fn has_contiguous_buckets(&self) -> bool {
+        true
+    }
 }
 
 /// Assigns rows to buckets by their values.
@@ -133,7 +138,12 @@ impl BucketCounter<'_> {
                 }
                 // The values of a row are sorted, so equal pairs are adjacent.
                 let pairs = row_ids.iter().copied().zip(keys.iter().copied());
-                let (row_ids, keys): (Vec<_>, Vec<_>) = pairs.dedup().unzip();
+                let (row_ids, keys): (Vec<_>, Vec<_>) = match self.bucketing {
+                    Some(bucketing) if !bucketing.has_contiguous_buckets() => {
+                        pairs.unique().unzip()
+                    }
+                    _ => pairs.dedup().unzip(),
+                };
                 visit(&row_ids, &keys);
             })
     }
@@ -198,7 +208,9 @@ impl BucketCounter<'_> {
                 )?;
                 missing_count
             }
-            Some(bucketing) if values.prefers_postings(rows) => {
+            Some(bucketing)
+                if bucketing.has_contiguous_buckets() && values.prefers_postings(rows) =>
+            {
                 let hull = values.hull.unwrap_or((i64::MIN, i64::MAX));
                 let count_zone = |table: &mut KeyTable<'_>,
                                   index: &ValueIndex,

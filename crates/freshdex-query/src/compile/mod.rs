@@ -4,6 +4,7 @@
 //! matches are defined by its own top-k cut.
 
 mod expansion;
+mod fuzzy_keyword;
 mod nested;
 
 use std::ops::Bound;
@@ -13,7 +14,8 @@ use std::sync::Arc;
 use freshdex_core::query::function_score::FunctionScore;
 use freshdex_core::query::{BoolQuery, MultiPhraseQuery, Query};
 use freshdex_core::schema::FieldKind;
-use freshdex_core::scoring::ScoringStatistics;
+use freshdex_core::schema::nested::get_values_id;
+use freshdex_core::scoring::{ScoringStatistics, TokenStatistics};
 use freshdex_core::script::SearchScript;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result, ShardId};
@@ -22,6 +24,7 @@ use freshdex_text::{TextQuery, TextSearcher};
 use freshdex_vector::ExactScorer;
 use smallvec::{SmallVec, smallvec};
 
+pub(crate) use self::fuzzy_keyword::collect_keyword_statistics;
 use crate::context::SearchContext;
 use crate::filter::area::{AreaFilter, COVER_NANOS};
 use crate::filter::attribute::{Attribute, AttributeFilter};
@@ -92,11 +95,28 @@ pub(crate) fn compile_child_query<'a>(
     query: &Query,
     score_usage: ScoreUsage,
 ) -> Result<ChildQuery<'a>> {
+    compile_scored_child_query(
+        context,
+        object_id,
+        query,
+        score_usage,
+        &ScoringStatistics::Shard,
+    )
+}
+
+/// Like [`compile_child_query`], with the statistics of a search.
+pub(crate) fn compile_scored_child_query<'a>(
+    context: SearchContext<'a>,
+    object_id: FieldId,
+    query: &Query,
+    score_usage: ScoreUsage,
+    statistics: &'a ScoringStatistics,
+) -> Result<ChildQuery<'a>> {
     let compiler = Compiler {
         context,
         shard_id: ShardId::MAX,
         score_usage,
-        statistics: &ScoringStatistics::Shard,
+        statistics,
         object_id: None,
     };
     compiler.compile_child_query(object_id, query)
@@ -469,6 +489,10 @@ impl<'a> Compiler<'a> {
         lower: Bound<&Scalar>,
         upper: Bound<&Scalar>,
     ) -> Result<Filter<'a>> {
+        if let FieldKind::Text { .. } = get_field(self.context.snapshot, field_id)?.kind {
+            return self
+                .compile_text_pattern(field_id, expansion::compile_text_range(lower, upper)?);
+        }
         let attribute = Attribute::open_nested(self.context.snapshot, field_id)?;
         if attribute.dictionary.is_none() {
             let filter = AttributeFilter::from_range(attribute, lower, upper)?;
@@ -495,6 +519,35 @@ impl<'a> Compiler<'a> {
         Ok((index, searcher.with_parameters(similarity.k1, similarity.b)))
     }
 
+    /// Returns the statistics of all shards, if the search has them.
+    fn find_statistics(self, field_id: FieldId) -> Result<Option<&'a TokenStatistics>> {
+        let field = match self.statistics {
+            ScoringStatistics::Shard => return Ok(None),
+            ScoringStatistics::Index => None,
+            ScoringStatistics::Collected(statistics) | ScoringStatistics::Complete(statistics) => {
+                statistics.0.get(&field_id)
+            }
+        };
+        field.map(Some).ok_or_else(|| {
+            Error::internal(format!(
+                "the statistics of field {field_id} were not collected"
+            ))
+        })
+    }
+
+    /// Like [`Self::open_text_index`], with the statistics by which the clause scores rows, or the children of `object_id`.
+    fn open_scoring_searcher(self, field_id: FieldId) -> Result<(TextIndex<'a>, TextSearcher<'a>)> {
+        let (index, searcher) = self.open_text_index(field_id)?;
+        if self.score_usage == ScoreUsage::None {
+            return Ok((index, searcher));
+        }
+        let statistics_id = self.object_id.map_or(field_id, |_| get_values_id(field_id));
+        Ok(match self.find_statistics(statistics_id)? {
+            Some(statistics) => (index, searcher.with_statistics(statistics)),
+            None => (index, searcher),
+        })
+    }
+
     fn compile_text(
         self,
         field_id: FieldId,
@@ -512,20 +565,10 @@ impl<'a> Compiler<'a> {
         field_id: FieldId,
         prepare_query: impl FnOnce(TextSearcher<'a>) -> Result<TextQuery<'a>>,
     ) -> Result<Rc<TextClause<'a>>> {
-        let (index, searcher) = self.open_text_index(field_id)?;
-        let query = prepare_query(match self.statistics {
-            _ if self.score_usage == ScoreUsage::None => searcher.without_scores(),
-            ScoringStatistics::Shard => searcher,
-            ScoringStatistics::Collected(statistics)
-                if let Some(field) = statistics.0.get(&field_id) =>
-            {
-                searcher.with_statistics(field)
-            }
-            _ => {
-                return Err(Error::internal(format!(
-                    "the statistics of field {field_id} were not collected"
-                )));
-            }
+        let (index, searcher) = self.open_scoring_searcher(field_id)?;
+        let query = prepare_query(match self.score_usage {
+            ScoreUsage::None => searcher.without_scores(),
+            _ => searcher,
         })?;
         Ok(Rc::new(TextClause::new(
             query,

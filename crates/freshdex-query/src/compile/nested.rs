@@ -7,9 +7,11 @@ use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::query::{BoolQuery, MultiPhraseQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::schema::nested::get_owners_id;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::{FieldId, Result};
 use freshdex_text::{NO_MATCH, SpanScoring, TermPattern};
 
+use super::expansion::compile_text_range;
 use super::{CompiledQuery, Compiler};
 use crate::filter::attribute::{Attribute, AttributeFilter};
 use crate::filter::text::ScoreUsage;
@@ -138,6 +140,7 @@ impl<'a> Compiler<'a> {
         query: &Query,
     ) -> Result<ChildQuery<'a>> {
         self.context.budget.charge_work(200)?;
+        self = self.with_complete_statistics();
         self.object_id = Some(object_id);
         let unscored = Self {
             score_usage: ScoreUsage::None,
@@ -239,6 +242,9 @@ impl<'a> Compiler<'a> {
             Query::CrossFields { .. } | Query::CrossFieldSynonyms { .. } => {
                 return Err(create_unsupported_error("type: cross_fields", "nested"));
             }
+            Query::Fuzzy(fuzzy) if let Some(rewritten) = self.rewrite_fuzzy_keyword(fuzzy)? => {
+                self.compile_child_query(object_id, &rewritten)?
+            }
             _ => self.compile_child_leaf(object_id, query)?,
         };
         Ok(match self.score_usage {
@@ -281,13 +287,31 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_child_text(
-        self,
+        mut self,
         (field_id, object_id): (FieldId, FieldId),
         query: &Query,
         row_filter: Filter<'a>,
     ) -> Result<ChildQuery<'a>> {
         let snapshot = self.context.snapshot;
-        let (index, searcher) = self.open_text_index(field_id)?;
+        let has_constant_score = matches!(
+            query,
+            Query::Prefix { .. }
+                | Query::Pattern { .. }
+                | Query::Range { .. }
+                | Query::Exists { .. }
+        );
+        if has_constant_score {
+            self.score_usage = ScoreUsage::None;
+        }
+        let (index, searcher) = self.open_scoring_searcher(field_id)?;
+        let expand_pattern = |pattern: TermPattern| -> Result<_> {
+            let mut terms = Vec::new();
+            for prefix in pattern.list_prefixes() {
+                let candidates = searcher.expand_prefix(prefix, usize::MAX)?.into_iter();
+                terms.extend(candidates.filter(|term| pattern.matches_term(term)));
+            }
+            Ok(vec![(0, terms)])
+        };
         let list_terms =
             |tokens: &[String]| Vec::from_iter(tokens.iter().map(|token| (0, vec![token.clone()])));
         let list_positions = |tokens: &[(u32, String)]| {
@@ -349,13 +373,12 @@ impl<'a> Compiler<'a> {
             Query::Pattern { regex, .. } => {
                 let pattern = TermPattern::compile_regex(regex)
                     .map_err(freshdex_core::Error::invalid_request)?;
-                let mut terms = Vec::new();
-                for prefix in pattern.list_prefixes() {
-                    let candidates = searcher.expand_prefix(prefix, usize::MAX)?.into_iter();
-                    terms.extend(candidates.filter(|term| pattern.matches_term(term)));
-                }
-                (vec![(0, terms)], any_term)
+                (expand_pattern(pattern)?, any_term)
             }
+            Query::Range { lower, upper, .. } => (
+                expand_pattern(compile_text_range(lower.as_ref(), upper.as_ref())?)?,
+                any_term,
+            ),
             _ => {
                 let field = ChildField::open_owners(self.context, field_id, object_id)?;
                 let row_filter = self.compile_hidden_exists(get_owners_id(field_id))?;
@@ -368,14 +391,15 @@ impl<'a> Compiler<'a> {
                 });
             }
         };
-        let is_exact = matches!(
-            scoring,
-            SpanScoring::Terms {
-                minimum_match_count: ..=1
-            } | SpanScoring::Blended { .. }
-        );
-        let has_constant_score = matches!(query, Query::Prefix { .. } | Query::Pattern { .. });
-        let needs_scores = self.score_usage != ScoreUsage::None && !has_constant_score;
+        let needs_scores = self.score_usage != ScoreUsage::None;
+        // The filter has the shard's expansions, some of which the statistics of all shards can displace.
+        let is_exact = (!needs_scores || *self.statistics == ScoringStatistics::Shard)
+            && matches!(
+                scoring,
+                SpanScoring::Terms {
+                    minimum_match_count: ..=1
+                } | SpanScoring::Blended { .. }
+            );
         let searcher = if needs_scores {
             searcher
         } else {

@@ -23,17 +23,60 @@ use crate::filter::attribute::Attribute;
 
 const LIMIT_GROWTH_FACTOR: usize = 8;
 
-/// Keeps the best `size` of `suggestions`, by score and then by text.
-pub(crate) fn select_completions(
-    suggester: &CompletionSuggester,
-    suggestions: &mut Vec<Suggestion>,
-) {
+fn sort_completions(suggestions: &mut [Suggestion]) {
     suggestions.sort_by(|left, right| {
         right
             .score
             .total_cmp(&left.score)
             .then_with(|| (&left.text, left.row).cmp(&(&right.text, right.row)))
     });
+}
+
+/// Keeps those of a shard's `suggestions` that can be among the best of all shards. Returns whether no later one can.
+fn retain_candidates(suggester: &CompletionSuggester, suggestions: &mut Vec<Suggestion>) -> bool {
+    let size = suggester.size as usize;
+    if !suggester.skips_duplicates {
+        select_completions(suggester, suggestions);
+        return suggestions.len() >= size;
+    }
+    // Another shard can take a row's best text, after which the row's next input counts. Each selected suggestion excludes
+    // one row and one text, and so at most two of a set of suggestions that share neither.
+    let disjoint_limit = (2 * size).saturating_sub(1);
+    let (mut disjoint_rows, mut disjoint_texts) = (BTreeSet::new(), BTreeSet::new());
+    let (mut text_counts, mut row_counts) = (
+        HashMap::<_, usize>::default(),
+        HashMap::<_, usize>::default(),
+    );
+    let mut indexes = HashMap::<_, usize>::default();
+    sort_completions(suggestions);
+    for suggestion in std::mem::take(suggestions) {
+        let (row, text) = (suggestion.row, suggestion.text.clone());
+        if let Some(&index) = indexes.get(&(row, text.clone())) {
+            suggestions[index].contexts.extend(suggestion.contexts);
+            continue;
+        }
+        let text_count = text_counts.entry(row).or_default();
+        let row_count = row_counts.entry(text.clone()).or_default();
+        if disjoint_rows.len() >= disjoint_limit || *text_count >= size || *row_count >= size {
+            continue;
+        }
+        *text_count += 1;
+        *row_count += 1;
+        if !disjoint_rows.contains(&row) && disjoint_texts.insert(text.clone()) {
+            disjoint_rows.insert(row);
+        }
+        indexes.insert((row, text), suggestions.len());
+        suggestions.push(suggestion);
+    }
+    disjoint_rows.len() >= disjoint_limit
+}
+
+/// Keeps the best `size` of `suggestions`, by score and then by text.
+pub(crate) fn select_completions(
+    suggester: &CompletionSuggester,
+    suggestions: &mut Vec<Suggestion>,
+) {
+    sort_completions(suggestions);
     let mut indexes_by_row = HashMap::<_, usize>::default();
     let mut texts = BTreeSet::new();
     for suggestion in std::mem::take(suggestions) {
@@ -134,7 +177,7 @@ impl<'a> CompletionSearch<'a> {
                     },
                 )?);
             }
-            select_completions(self.suggester, &mut suggestions);
+            retain_candidates(self.suggester, &mut suggestions);
         }
         Ok(suggestions)
     }
@@ -164,8 +207,7 @@ impl<'a> CompletionSearch<'a> {
                     ..Suggestion::default()
                 }));
             }
-            select_completions(self.suggester, &mut suggestions);
-            if has_all_entries || suggestions.len() >= size {
+            if retain_candidates(self.suggester, &mut suggestions) || has_all_entries {
                 return Ok(suggestions);
             }
             entry_limit *= LIMIT_GROWTH_FACTOR;

@@ -5,13 +5,14 @@ use std::ops::Range;
 use freshdex_core::inner_hits::{InnerHit, InnerHitList, InnerHits};
 use freshdex_core::json::{JsonReader, JsonValue, decode_text};
 use freshdex_core::operation::SourceValue;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{Document, Hit, SortKey, SortTarget, SortValue, SourceFilter};
 use freshdex_core::value::Scalar;
 use freshdex_core::value::nested::append_children;
 use freshdex_core::{Error, Result, RowId};
 
 use super::{ChildBatch, ChildField, ChildNode, NestedObject};
-use crate::compile::compile_child_query;
+use crate::compile::{compile_child_query, compile_scored_child_query};
 use crate::context::SearchContext;
 use crate::filter::text::ScoreUsage;
 use crate::order::compare_sort_values;
@@ -36,12 +37,13 @@ struct ChildRanker<'a> {
 pub(crate) fn list_inner_hits<'a>(
     context: SearchContext<'a>,
     requests: &'a [InnerHits],
+    statistics: &'a ScoringStatistics,
     row_ids: &[RowId],
 ) -> Result<Vec<Vec<InnerHitList>>> {
     if row_ids.is_empty() {
         return Ok(Vec::new());
     }
-    let rankers = ChildRanker::open_all(context, requests)?;
+    let rankers = ChildRanker::open_all(context, requests, statistics)?;
     let mut filter = SourceFilter::default();
     for ranker in rankers.iter().filter(|ranker| ranker.needs_source()) {
         filter
@@ -85,7 +87,11 @@ struct RowChildren<'r> {
 }
 
 impl<'a> ChildRanker<'a> {
-    fn open_all(context: SearchContext<'a>, requests: &'a [InnerHits]) -> Result<Vec<Self>> {
+    fn open_all(
+        context: SearchContext<'a>,
+        requests: &'a [InnerHits],
+        statistics: &'a ScoringStatistics,
+    ) -> Result<Vec<Self>> {
         let snapshot = context.snapshot;
         let open_ranker = |request: &'a InnerHits| {
             let object_id = request
@@ -112,10 +118,16 @@ impl<'a> ChildRanker<'a> {
                     .collect::<Result<_>>()?,
                 object: NestedObject::open(snapshot, object_id)?,
                 path: snapshot.get_schema().get_nested_path(object_id),
-                node: compile_child_query(context, object_id, &request.query, ScoreUsage::Ranking)?
-                    .node,
+                node: compile_scored_child_query(
+                    context,
+                    object_id,
+                    &request.query,
+                    ScoreUsage::Ranking,
+                    statistics,
+                )?
+                .node,
                 sort_fields: request.sort.iter().map(open_field).collect::<Result<_>>()?,
-                children: Self::open_all(context, &request.children)?,
+                children: Self::open_all(context, &request.children, statistics)?,
             })
         };
         requests.iter().map(open_ranker).collect()

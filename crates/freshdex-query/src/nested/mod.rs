@@ -20,7 +20,7 @@ pub(crate) use self::filter::NestedClause;
 pub(crate) use self::inner_hits::list_inner_hits;
 pub(crate) use self::query::{ChildNode, ChildQuery};
 pub(crate) use self::sort::ChildSelection;
-pub(crate) use self::text::ChildText;
+pub(crate) use self::text::{ChildText, open_span_reader};
 use crate::filter::get_field;
 
 /// The children that some rows have in one nested object.

@@ -127,7 +127,7 @@ impl ChildNode<'_> {
     /// clauses add only constants.
     pub fn find_scoring_text(&self) -> Option<(&ChildText<'_>, ScoreBound<'_>)> {
         match self {
-            Self::Text(text) => Some((text, Box::new(|score| score))),
+            Self::Text(text) if !text.is_included() => Some((text, Box::new(|score| score))),
             Self::Boost(node, factor) => {
                 let (text, bound_score) = node.find_scoring_text()?;
                 Some((

@@ -1,9 +1,9 @@
-//! A text query on the children of a nested object. Each child is one document of BM25, with the shard's statistics.
+//! A text query on the children of a nested object. Each child is one document of BM25.
 
 use freshdex_core::schema::nested::get_values_id;
 use freshdex_core::{FieldId, Result};
 use freshdex_shard::{Liveness, Snapshot};
-use freshdex_text::{NO_MATCH, SpanQuery, SpanReader};
+use freshdex_text::{SpanGroups, SpanQuery, SpanReader};
 
 use super::{ChildBatch, FieldScope, open_hidden_column, visit_lists};
 
@@ -11,6 +11,17 @@ pub(crate) struct ChildText<'a> {
     pub query: SpanQuery<'a>,
     liveness: Liveness<'a>,
     scope: FieldScope<'a>,
+    omits_norms: bool,
+}
+
+pub(crate) fn open_span_reader(
+    snapshot: &Snapshot,
+    field_id: FieldId,
+) -> Result<Box<SpanReader<'_>>> {
+    let spans = open_hidden_column(snapshot, get_values_id(field_id))?;
+    Ok(Box::new(move |row_ids, visit| {
+        visit_lists(spans, row_ids, |_, cells| visit(cells))
+    }))
 }
 
 impl<'a> ChildText<'a> {
@@ -25,10 +36,7 @@ impl<'a> ChildText<'a> {
         let Some(scope) = FieldScope::open(snapshot, field_id, object_id)? else {
             return Ok(None);
         };
-        let spans = open_hidden_column(snapshot, get_values_id(field_id))?;
-        let mut query = prepare_query(Box::new(move |row_ids, visit| {
-            visit_lists(spans, row_ids, |_, cells| visit(cells))
-        }))?;
+        let mut query = prepare_query(open_span_reader(snapshot, field_id)?)?;
         if needs_scores {
             query.compute_weights(snapshot.count_spans(get_values_id(field_id)))?;
         }
@@ -36,23 +44,30 @@ impl<'a> ChildText<'a> {
             query,
             liveness,
             scope,
+            omits_norms: snapshot
+                .get_schema()
+                .get_field(field_id)
+                .get_options()
+                .omits_norms,
         }))
     }
 
-    /// Returns the score of each child, or [`NO_MATCH`]. That of an inner object's field is its best child's.
+    /// Returns whether the field is that of an inner object, whose children together form the text of their ancestor.
+    pub fn is_included(&self) -> bool {
+        self.scope.owner.object_id != self.scope.object_id
+    }
+
+    /// Returns the score of each child, or [`freshdex_text::NO_MATCH`].
     pub fn compute_scores(&self, batch: &ChildBatch<'_>) -> Vec<f32> {
-        let score_children = |batch: &ChildBatch<'_>| {
-            (self.query).compute_scores(batch.row_ids, &batch.starts, |row_ids| {
-                self.liveness.read_entry_versions(row_ids)
-            })
-        };
-        let Some((inner_batch, ancestors)) = self.scope.read_inner_children(batch) else {
-            return score_children(batch);
-        };
-        let mut scores = vec![NO_MATCH; batch.count_children()];
-        for (score, ancestor) in score_children(&inner_batch).into_iter().zip(ancestors) {
-            scores[ancestor as usize] = score.max(scores[ancestor as usize]);
-        }
-        scores
+        let inner = self.scope.read_inner_children(batch);
+        let groups = inner.as_ref().map(|(_, ancestors)| SpanGroups {
+            group_indexes: ancestors,
+            group_count: batch.count_children(),
+            omits_norms: self.omits_norms,
+        });
+        let batch = inner.as_ref().map_or(batch, |inner| &inner.0);
+        (self.query).compute_scores(batch.row_ids, &batch.starts, groups, |row_ids| {
+            self.liveness.read_entry_versions(row_ids)
+        })
     }
 }

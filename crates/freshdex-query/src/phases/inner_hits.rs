@@ -1,7 +1,9 @@
 //! Adds `inner_hits` to the final hits of a search.
 
 use freshdex_core::inner_hits::{InnerHit, InnerHitList, InnerHits};
+use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::query::{BoolQuery, Query};
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{Hit, SearchRequest};
 use freshdex_core::{Error, FieldId, Result, RowId, ShardId};
 use futures::future::try_join_all;
@@ -25,7 +27,7 @@ pub(super) async fn list_inner_hits(
     }
     let (nested_requests, group_requests) =
         requests.split_at(requests.partition_point(|request| request.object_id.is_some()));
-    let mut lists = list_nested_hits(reader, nested_requests, hits).await?;
+    let mut lists = list_nested_hits(reader, request, nested_requests, hits).await?;
     for inner in group_requests {
         let field_id = request
             .collapse_field
@@ -46,16 +48,45 @@ pub(super) async fn list_inner_hits(
     request.source_filter.check_size(size_bytes).map(|()| lists)
 }
 
+/// Returns a query that scores the clauses of `requests` and of their children.
+fn combine_queries(requests: &[InnerHits]) -> Query {
+    let mut should = Vec::new();
+    for request in requests {
+        should.extend(request.object_id.map(|object_id| {
+            Query::Nested(NestedQuery {
+                object_id,
+                query: request.query.clone().into(),
+                score_mode: ChildScoreMode::Max,
+            })
+        }));
+        should.push(combine_queries(&request.children));
+    }
+    Query::Bool(BoolQuery {
+        should,
+        ..BoolQuery::default()
+    })
+}
+
 async fn list_nested_hits(
     reader: &impl IndexReader,
+    request: &SearchRequest,
     requests: &[InnerHits],
     hits: &[RankedRow],
 ) -> Result<Vec<Vec<InnerHitList>>> {
     let mut lists = vec![Vec::new(); hits.len()];
     if !requests.is_empty() {
-        let lookup = TermLookup::InnerHits {
-            rows: list_rows(hits),
-            requests: requests.to_vec(),
+        let statistics = match request.statistics {
+            ScoringStatistics::Shard => ScoringStatistics::Shard,
+            _ => reader.collect_statistics(combine_queries(requests)).await?,
+        };
+        let (rows, requests) = (list_rows(hits), requests.to_vec());
+        let lookup = match statistics {
+            ScoringStatistics::Complete(_) => TermLookup::ScoredInnerHits {
+                rows,
+                requests,
+                statistics,
+            },
+            _ => TermLookup::InnerHits { rows, requests },
         };
         for result in reader.look_up_terms(vec![lookup]).await? {
             for (index, row_lists) in result.inner_hits {
@@ -111,7 +142,7 @@ async fn expand_groups(
             .drain(..group.hits.len().min(inner.offset as usize));
     }
     let rows = Vec::from_iter(groups.iter().flat_map(|group| group.hits.clone()));
-    let mut nested_lists = list_nested_hits(reader, &inner.children, &rows)
+    let mut nested_lists = list_nested_hits(reader, request, &inner.children, &rows)
         .await?
         .into_iter();
     let named_queries = Vec::from_iter(inner.named_queries.iter().map(|(_, query)| query.clone()));

@@ -13,6 +13,7 @@ use freshdex_core::Result;
 use freshdex_core::inner_hits::InnerHits;
 use freshdex_core::phases::SearchPhases;
 use freshdex_core::query::Query;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{PhaseResults, SearchRequest};
 use freshdex_core::suggest::{Suggester, Suggestion};
 use futures::future::try_join;
@@ -27,6 +28,12 @@ pub trait IndexReader: Sync {
         &self,
         request: SearchRequest,
     ) -> impl Future<Output = Result<MergedResult>> + Send;
+
+    /// Returns the statistics of all shards for the scores of `query`.
+    fn collect_statistics(
+        &self,
+        query: Query,
+    ) -> impl Future<Output = Result<ScoringStatistics>> + Send;
 
     /// Returns one result per lookup, summed over the shards.
     fn look_up_terms(

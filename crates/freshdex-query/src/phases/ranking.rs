@@ -1,10 +1,11 @@
 //! `hybrid`, `rescore` and `_name`. A later phase names the rows of an earlier one by their ids.
 
 use foldhash::HashMap;
+use freshdex_core::aggregation::{AggregationResult, TopHits, add_hit_lists};
 use freshdex_core::phases::{Hybrid, Rescorer, SearchPhases};
 use freshdex_core::query::function_score::ScoreMode;
 use freshdex_core::query::{BoolQuery, Neighbor, Query};
-use freshdex_core::search::SearchRequest;
+use freshdex_core::search::{Hit, SearchRequest};
 use freshdex_core::{Result, RowId, ShardId};
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
@@ -18,17 +19,27 @@ pub(super) async fn rank_page(
     request: &SearchRequest,
     phases: &SearchPhases,
 ) -> Result<MergedResult> {
-    let window = SearchRequest {
+    let mut window = SearchRequest {
         offset: 0,
         limit: request.get_window_size(),
         phases: None,
         ..request.clone()
     };
+    let rescorers = &phases.rescorers;
+    for top_hits in window.list_top_hits_mut() {
+        if !rescorers.is_empty() && top_hits.sort.is_empty() {
+            (top_hits.offset, top_hits.limit) =
+                (0, extend_window(top_hits.get_window_size(), rescorers));
+        }
+    }
     let mut result = match &phases.hybrid {
         _ if window.limit == 0 => summarize_matches(reader, window).await?,
-        Some(hybrid) => rank_hybrid(reader, window, hybrid, &phases.rescorers).await?,
-        None => rank_with_rescorers(reader, window, &phases.rescorers).await?,
+        Some(hybrid) => rank_hybrid(reader, window, hybrid, rescorers).await?,
+        None => rank_with_rescorers(reader, window, rescorers).await?,
     };
+    if !rescorers.is_empty() {
+        rescore_top_hits(reader, request, rescorers, &mut result.aggregations).await?;
+    }
     result.hits.truncate(request.get_window_size() as usize);
     result
         .hits
@@ -74,19 +85,63 @@ async fn rank_hybrid(
         &hybrid.fusion,
         rankings.into_iter().map(|ranking| ranking.hits).collect(),
     );
-    sort_hits(&mut result);
+    result.max_score = sort_hits(&mut result.hits);
     Ok(result)
 }
 
-/// Equal scores keep their order.
-fn sort_hits(result: &mut MergedResult) {
-    result.hits.sort_by(|left, right| {
+/// Returns the best score. Equal scores keep their order.
+fn sort_hits(hits: &mut [RankedRow]) -> Option<f32> {
+    hits.sort_by(|left, right| {
         right
             .score
             .unwrap_or_default()
             .total_cmp(&left.score.unwrap_or_default())
     });
-    result.max_score = result.hits.first().and_then(|hit| hit.score);
+    hits.first().and_then(|hit| hit.score)
+}
+
+fn extend_window(hit_count: u32, rescorers: &[Rescorer]) -> u32 {
+    (rescorers.iter().map(|rescorer| rescorer.window_size)).fold(hit_count, u32::max)
+}
+
+/// Rescores the window of each bucket's `top_hits` without a sort, and cuts it to the page that `request` asks for.
+async fn rescore_top_hits(
+    reader: &impl IndexReader,
+    request: &SearchRequest,
+    rescorers: &[Rescorer],
+    results: &mut [AggregationResult],
+) -> Result<()> {
+    let mut lists = Vec::new();
+    add_hit_lists(&request.aggregations, results, &mut lists);
+    lists.retain(|(top_hits, _)| top_hits.sort.is_empty());
+    for (top_hits, results) in lists {
+        let list_rows = |result: &&mut TopHits| {
+            let hits = result.rows.iter().zip(&result.response.hits);
+            Vec::from_iter(hits.map(|(&(shard_id, row_id), hit)| RankedRow {
+                shard_id,
+                row_id,
+                score: hit.score,
+                sort_values: Default::default(),
+            }))
+        };
+        let mut rankings = Vec::from_iter(results.iter().map(list_rows));
+        apply_rescorers(reader, request, rescorers, &mut rankings).await?;
+        for (result, ranking) in results.into_iter().zip(rankings) {
+            let page =
+                (ranking.iter().skip(top_hits.offset as usize)).take(top_hits.limit as usize);
+            let split_row = |row: &RankedRow| {
+                let hit = Hit {
+                    document: Default::default(),
+                    score: row.score,
+                    sort_values: Vec::new(),
+                };
+                ((row.shard_id, row.row_id), hit)
+            };
+            (result.rows, result.response.hits) = page.map(split_row).unzip();
+            result.response.max_score = ranking.first().and_then(|row| row.score);
+        }
+    }
+    Ok(())
 }
 
 async fn rank_with_rescorers(
@@ -97,23 +152,48 @@ async fn rank_with_rescorers(
     if rescorers.is_empty() {
         return reader.rank_rows(request).await;
     }
-    let limit = rescorers
-        .iter()
-        .map(|rescorer| rescorer.window_size)
-        .fold(request.limit, u32::max);
+    let limit = extend_window(request.limit, rescorers);
     let mut result = reader
         .rank_rows(SearchRequest {
             limit,
             ..request.clone()
         })
         .await?;
+    apply_rescorers(
+        reader,
+        &request,
+        rescorers,
+        std::slice::from_mut(&mut result.hits),
+    )
+    .await?;
+    result.max_score = result.hits.first().and_then(|hit| hit.score);
+    result.hits.truncate(request.limit as usize);
+    Ok(result)
+}
+
+/// Each of `rankings` has its own windows.
+async fn apply_rescorers(
+    reader: &impl IndexReader,
+    request: &SearchRequest,
+    rescorers: &[Rescorer],
+    rankings: &mut [Vec<RankedRow>],
+) -> Result<()> {
     for rescorer in rescorers {
-        let window = &result.hits[..result.hits.len().min(rescorer.window_size as usize)];
-        let scores = score_rows(reader, &request, rescorer.query.clone(), window).await?;
-        for hit in &mut result.hits {
+        let window_size = rescorer.window_size as usize;
+        let rows = Vec::from_iter(
+            rankings
+                .iter()
+                .flat_map(|hits| hits.iter().take(window_size).cloned()),
+        );
+        let scores = score_rows(reader, request, rescorer.query.clone(), &rows).await?;
+        for (position, hit) in rankings
+            .iter_mut()
+            .flat_map(|hits| hits.iter_mut().enumerate())
+        {
             let first = f64::from(hit.score.unwrap_or_default()) * f64::from(rescorer.query_weight);
             let score = scores
                 .get(&(hit.shard_id, hit.row_id))
+                .filter(|_| position < window_size)
                 .map_or(first, |&second| {
                     let second = f64::from(second) * f64::from(rescorer.rescore_weight);
                     match rescorer.score_mode {
@@ -127,10 +207,11 @@ async fn rank_with_rescorers(
                 });
             hit.score = Some((score as f32).clamp(f32::MIN, f32::MAX));
         }
-        sort_hits(&mut result);
+        for hits in &mut *rankings {
+            sort_hits(hits);
+        }
     }
-    result.hits.truncate(request.limit as usize);
-    Ok(result)
+    Ok(())
 }
 
 /// Returns the scores of those of `rows` that match `query`.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::collapse::Groups;
 use super::competitive::{CompetitiveRange, SpanFilters};
 use super::distance::{CompetitiveCircle, read_distance};
-use super::sort_value::{encode_search_after, is_derived, read_sort_cell};
+use super::sort_value::{encode_search_after, find_inclusive_cursor, is_derived, read_sort_cell};
 use super::sparse_range::SortRange;
 use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
@@ -77,6 +77,8 @@ pub(crate) struct Ranker<'a> {
     /// `Some` if the text index's top-k search can rank the hits. Its order of ties then holds for every plan.
     pub(super) text_ranking: Option<TextRanking<'a>>,
     search_after: Option<SortCells<'a>>,
+    /// Whether the rows that tie with `search_after` follow it.
+    is_cursor_inclusive: bool,
     pub(super) hit_limit: usize,
     /// Set by a plan that has counted the matches up to the request's limit.
     pub(super) match_count: Option<u64>,
@@ -140,9 +142,11 @@ impl<'a> Ranker<'a> {
                 selections[index] = Some(ChildSelection::open(context, sort)?);
             }
         }
-        let search_after = request
-            .search_after
-            .as_ref()
+        let cursor = request.search_after.as_deref();
+        let inclusive_cursor =
+            cursor.and_then(|values| find_inclusive_cursor(sort_keys, &sources, values));
+        let search_after = inclusive_cursor
+            .or(cursor)
             .map(|values| encode_search_after(sort_keys, &sources, values))
             .transpose()?;
         Ok(Self {
@@ -157,6 +161,7 @@ impl<'a> Ranker<'a> {
                 .then(|| TextRanking::from_scorer(scorer))
                 .flatten(),
             search_after,
+            is_cursor_inclusive: inclusive_cursor.is_some(),
             hit_limit,
             match_count: None,
             sparse_range: None,
@@ -420,11 +425,12 @@ impl<'a> Ranker<'a> {
         cells: SortCells<'a>,
     ) -> bool {
         let sort_keys = self.sort_keys;
-        if self
-            .search_after
-            .as_ref()
-            .is_some_and(|after| compare_cells(sort_keys, &cells, after).is_le())
-        {
+        if self.search_after.as_ref().is_some_and(|after| {
+            match compare_cells(sort_keys, &cells, after) {
+                Ordering::Equal => !self.is_cursor_inclusive,
+                ordering => ordering.is_lt(),
+            }
+        }) {
             return false;
         }
         let tie_rank = tie_rank.unwrap_or_else(|| match &self.text_ranking {

@@ -91,6 +91,19 @@ pub(super) fn ties_with_missing(
     matches!(cell, SortCell::Number(number) if Some(number) == key.get_missing_integer(attribute.kind))
 }
 
+/// Returns the values of a cursor without its last one, if it precedes the rows that have them.
+pub(super) fn find_inclusive_cursor<'v>(
+    sort_keys: &[SortKey],
+    sources: &[SortSource<'_>],
+    values: &'v [SortValue],
+) -> Option<&'v [SortValue]> {
+    let (Some(Scalar::Float(last)), earlier @ [_, ..]) = values.split_last()? else {
+        return None;
+    };
+    let attribute = (sources.get(earlier.len())?).get_value_attribute(&sort_keys[earlier.len()])?;
+    (last.is_infinite() && !attribute.is_float()).then_some(earlier)
+}
+
 pub(super) fn encode_search_after<'a>(
     sort_keys: &[SortKey],
     sources: &[SortSource<'a>],

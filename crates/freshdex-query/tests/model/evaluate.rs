@@ -345,7 +345,7 @@ pub fn get_sort_value(sort_key: &SortKey, key: &str, row: &Row, score: f32) -> S
                 }
                 _ => {
                     let number = reduce_numbers(mode, values.iter().map(convert_to_f64).collect())?;
-                    Scalar::Integer(((number + 0.5).floor() as i32).into())
+                    Scalar::Integer((number + 0.5).floor() as i64)
                 }
             });
             let missing = sort_key.get_missing_integer(kind).map(Scalar::Integer);

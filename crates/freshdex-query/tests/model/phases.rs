@@ -7,6 +7,7 @@ use freshdex_core::phases::{Combination, Fusion, Hybrid, Normalization, Rescorer
 use freshdex_core::query::Query;
 use freshdex_core::query::function_score::ScoreMode;
 use freshdex_core::query::more_like_this::{Examples, MoreLikeThis};
+use freshdex_core::scoring::{ScoringStatistics, TextStatistics};
 use freshdex_core::search::{PhaseResults, SearchRequest};
 use freshdex_core::suggest::{
     CandidateGenerator, CompletionPrefix, CompletionSuggester, PhraseSuggester, Smoothing,
@@ -40,6 +41,19 @@ impl IndexReader for Reader {
             &request,
             PlanHint::Cheapest,
         ))
+    }
+
+    async fn collect_statistics(&self, query: Query) -> Result<ScoringStatistics> {
+        let request = SearchRequest::new(query, 1);
+        let mut statistics = TextStatistics::default();
+        for snapshot in &self.0 {
+            statistics.add_statistics(freshdex_query::collect_text_statistics(
+                snapshot,
+                &request,
+                &Budget::unlimited(),
+            )?);
+        }
+        Ok(ScoringStatistics::Complete(statistics))
     }
 
     async fn look_up_terms(&self, lookups: Vec<TermLookup>) -> Result<Vec<LookupResult>> {

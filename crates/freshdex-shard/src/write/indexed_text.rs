@@ -23,6 +23,7 @@ use super::stored_row::StoredRow;
 use crate::layout::{FamilyId, FieldTarget, UNMAPPED_FAMILY};
 use crate::memtables::Memtables;
 use crate::read::report_missing_entry;
+use crate::stored::Delta;
 
 /// The versions of the schema that one step has needed so far.
 pub type EarlierSchemas = BTreeMap<SchemaVersion, Schema>;
@@ -53,7 +54,7 @@ impl<'a> RowChange<'a> {
             {
                 continue;
             }
-            let members = list_input_members(row, field_id)?;
+            let members = list_input_members(row, None, field_id)?;
             let mut token_count = 0;
             let mut versions = list_values_by_schema_version(row, &members, field_id)?;
             versions.retain(|_, added_values| {
@@ -62,14 +63,7 @@ impl<'a> RowChange<'a> {
             });
             // A repeated token can also occur at the shorter distance of an earlier version, but never at a longer one.
             for version in versions.into_keys().rev() {
-                let schema = schemas.entry(version).or_insert_with(|| {
-                    let mut schema = row.context.definition.schema.clone();
-                    schema.revert_to_version(version);
-                    schema
-                });
-                values = (extract_values(schema, &members, row.context.semantics)?.into_iter())
-                    .filter_map(|(id, value)| (id == field_id).then_some(value))
-                    .collect();
+                values = extract_earlier_values(row, &members, field_id, version, schemas)?;
                 if !counts.contains(&0) || entry.has_positions_of(writer, &values)? {
                     break;
                 }
@@ -82,6 +76,81 @@ impl<'a> RowChange<'a> {
         }
         Ok(())
     }
+
+    /// Like [`Self::retain_indexed_text`], for the repair of a row from before the last change that has added inputs.
+    ///
+    /// If no earlier version has the token count of an entry, that is stale, and gets the values of the latest one.
+    pub fn retain_earlier_text(
+        &mut self,
+        row: &mut StoredRow<'a, '_>,
+        delta: &Delta<'a>,
+        memtables: &mut Memtables,
+        schemas: &mut EarlierSchemas,
+    ) -> Result<()> {
+        let schema = &row.context.definition.schema;
+        let Some(last_version) =
+            (schema.changes.iter()).rposition(|change| !change.input_counts.is_empty())
+        else {
+            return Ok(());
+        };
+        let mut values = Vec::new();
+        for &field_id in &self.fields {
+            let FieldTarget::Text { index } = row.context.layout.get_field(field_id).target else {
+                continue;
+            };
+            let members = list_input_members(row, Some(delta), field_id)?;
+            // The row was written when each of its members was mapped.
+            let list_first_version =
+                |member: &(MemberId, _)| schema.find_input_version(member.0, 0);
+            let first_version = members.iter().map(list_first_version).max().unwrap_or(0);
+            let mut version = first_version.max(last_version as SchemaVersion);
+            let entry_token_count = match row.has_entry(index) {
+                true => IndexedEntry::find_in_row(row, index)?.token_count,
+                false => 0,
+            };
+            let mut token_count = 0;
+            for (later_version, added_values) in
+                list_values_by_schema_version(row, &members, field_id)?
+            {
+                let added_count: u64 = list_token_counts(memtables.get_text(index), &added_values)
+                    .iter()
+                    .sum();
+                if later_version > first_version
+                    && token_count == entry_token_count
+                    && added_count > 0
+                {
+                    version = version.min(later_version - 1);
+                    break;
+                }
+                token_count += added_count;
+            }
+            let field_values =
+                extract_earlier_values(row, &members, field_id, version, schemas)?.into_iter();
+            values.extend(field_values.map(|value| (field_id, FieldValues::One(value))));
+        }
+        self.values.clear();
+        self.values.extend(values);
+        Ok(())
+    }
+}
+
+/// Returns the values that a field takes from `members` in an earlier version of the schema.
+fn extract_earlier_values<'a>(
+    row: &StoredRow<'a, '_>,
+    members: &[(MemberId, SourceValue<'a>)],
+    field_id: FieldId,
+    version: SchemaVersion,
+    schemas: &mut EarlierSchemas,
+) -> Result<Vec<FieldValue<'a>>> {
+    let schema = schemas.entry(version).or_insert_with(|| {
+        let mut schema = row.context.definition.schema.clone();
+        schema.revert_to_version(version);
+        schema
+    });
+    let values = extract_values(schema, members, row.context.semantics)?.into_iter();
+    Ok(values
+        .filter_map(|(id, value)| (id == field_id).then_some(value))
+        .collect())
 }
 
 /// A row's live entry in a text index.
@@ -187,11 +256,16 @@ fn extract_values<'a>(
 /// Returns the members of `row` from which a field takes values. A dotted key counts as an object with one member.
 fn list_input_members<'a>(
     row: &mut StoredRow<'a, '_>,
+    delta: Option<&Delta<'a>>,
     field_id: FieldId,
 ) -> Result<Vec<(MemberId, SourceValue<'a>)>> {
     let mut members = Vec::new();
     for &member_id in &row.context.layout.get_field(field_id).members {
-        let value = row.read_member(MemberName::Mapped(member_id))?;
+        let name = MemberName::Mapped(member_id);
+        let value = match delta {
+            Some(delta) => row.read_merged_member(delta, name)?,
+            None => row.read_member(name)?,
+        };
         members.extend(value.map(|value| (member_id, value)));
     }
     let takes_dotted_keys = row.context.semantics < SemanticsVersion::V5

@@ -11,6 +11,7 @@ use freshdex_core::schema::rebuild::FieldStage;
 use freshdex_core::{FieldId, Result, RowId};
 
 use super::change::RowChange;
+use super::indexed_text::EarlierSchemas;
 use super::maintenance::ROW_OVERHEAD_BYTES;
 use super::stored_row::StoredRow;
 use super::{BatchContext, ShardWriter};
@@ -42,12 +43,14 @@ impl ShardWriter {
         self.rebuild_failure = None;
         let row_id_bound = self.rows.directory.get_used_row_id_bound();
         let mut arena = Bump::new();
+        let mut schemas = EarlierSchemas::new();
         let mut processed_bytes = 0;
         while self.repair_cursor < row_id_bound && processed_bytes < max_bytes {
             arena.reset();
             processed_bytes += ROW_OVERHEAD_BYTES;
             if !rebuild.has_completed {
-                processed_bytes += self.repair_row(context, self.repair_cursor, &arena)?;
+                processed_bytes +=
+                    self.repair_row(context, self.repair_cursor, &arena, &mut schemas)?;
             }
             if rebuild.has_started {
                 let Some(row_bytes) = self.rebuild_row(context, self.repair_cursor, &arena)? else {
@@ -69,6 +72,7 @@ impl ShardWriter {
         context: BatchContext<'_>,
         row_id: RowId,
         arena: &Bump,
+        schemas: &mut EarlierSchemas,
     ) -> Result<usize> {
         let view = self.rows.directory.get_view();
         if !view.read_stamp(STATE_COLUMN, row_id).is_present() {
@@ -87,6 +91,12 @@ impl ShardWriter {
         let delta = Delta::decode_payload(delta_payload, arena)?;
         let mut change = RowChange::new(context.semantics, &mut payloads);
         change.evaluate_text_repair(&mut row, row_id, &delta)?;
+        if context.semantics >= SemanticsVersion::V5
+            && view.get_sequence_number(row_id) <= self.schema.unindexed_through
+        {
+            change.retain_earlier_text(&mut row, &delta, &mut self.rows.memtables, schemas)?;
+        }
+        change.retain_affected_fields(&row);
         if delta.header.source_size != SourceSize::HasDottedKeys
             && has_dotted_keys(&mut row, &delta)?
         {
@@ -160,13 +170,17 @@ impl<'a> RowChange<'a> {
         }
         self.add_stored_dotted_values(row)?;
         self.values.sort_by_key(|(field_id, _)| *field_id);
+        Ok(())
+    }
+
+    /// Keeps the text fields that have a value, or an entry in `row`.
+    fn retain_affected_fields(&mut self, row: &StoredRow<'a, '_>) {
         self.fields.retain(|field_id| {
             let has_value = self
                 .values
                 .binary_search_by_key(field_id, |value| value.0)
                 .is_ok();
-            has_value || find_index(*field_id).is_some_and(|index| row.has_entry(index))
+            has_value || matches!(row.context.layout.get_field(*field_id).target, FieldTarget::Text { index } if row.has_entry(index))
         });
-        Ok(())
     }
 }

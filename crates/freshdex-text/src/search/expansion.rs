@@ -1,6 +1,10 @@
 //! The indexed terms that a fuzzy token or a prefix stands for. Terms without a live entry never count toward a limit.
+//!
+//! With the statistics of all shards, the terms are chosen among theirs. Each shard has added its own first ones, so they
+//! include the first ones of the index with their complete counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use freshdex_core::Result;
 use freshdex_core::query::FuzzyQuery;
@@ -29,7 +33,14 @@ impl<'a> TextSearcher<'a> {
 
     /// Returns the most similar live terms with their similarities, and the highest of their document frequencies.
     pub fn expand_fuzzy(&self, query: &FuzzyQuery) -> Result<(Vec<(String, f32)>, u64)> {
-        let mut candidates = self.list_similar_terms(&FuzzyMatcher::new(query))?;
+        let matcher = FuzzyMatcher::new(query);
+        let mut candidates = match self.find_given_frequencies() {
+            Some(frequencies) => {
+                self.budget.charge_work(frequencies.len() * TERM_WORK)?;
+                matcher.select_terms(frequencies.keys())
+            }
+            None => self.list_similar_terms(&matcher)?,
+        };
         FuzzyMatcher::sort_candidates(&mut candidates);
         let mut terms = Vec::new();
         let mut max_count = 0;
@@ -49,6 +60,10 @@ impl<'a> TextSearcher<'a> {
         Ok((terms, max_count))
     }
 
+    fn find_given_frequencies(&self) -> Option<&'a BTreeMap<String, u64>> {
+        (self.given_statistics.filter(|_| self.has_scores)).map(|given| &given.document_frequencies)
+    }
+
     /// Returns the distinct matching terms with their similarities. Some may have no live entry.
     pub fn list_similar_terms(&self, matcher: &FuzzyMatcher) -> Result<Vec<(String, f32)>> {
         let sources = self.views.iter().map(|view| view.source);
@@ -66,6 +81,12 @@ impl<'a> TextSearcher<'a> {
 
     /// Returns the first `limit` terms that start with `prefix` and have a live entry.
     pub fn expand_prefix(&self, prefix: &str, limit: usize) -> Result<Vec<String>> {
+        if let Some(frequencies) = self.find_given_frequencies() {
+            let terms = (frequencies.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)))
+                .take_while(|(term, _)| term.starts_with(prefix))
+                .filter(|&(_, &count)| count > 0);
+            return Ok(terms.take(limit).map(|(term, _)| term.clone()).collect());
+        }
         let prefix = prefix.as_bytes();
         // The terms of the memtables, and the next term of each segment with the index of its cursor.
         let mut pending = BTreeSet::new();

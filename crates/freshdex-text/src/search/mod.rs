@@ -36,4 +36,4 @@ pub use probe::{NO_MATCH, Precision};
 pub use query::TextQuery;
 pub use searcher::{FieldSnapshot, TextSearcher};
 pub use span_lists::SpanReader;
-pub use span_query::{SpanQuery, SpanScoring};
+pub use span_query::{SpanGroups, SpanQuery, SpanScoring};

@@ -197,7 +197,10 @@ fn match_vocabulary(
         })?;
     } else {
         vocabulary.visit_accepted_terms(pattern.create_automaton()?, budget, |matches| {
-            matches.retain(|(term, is_certain)| *is_certain || matches_term(pattern, term, budget));
+            matches.retain(|(term, is_certain)| {
+                *is_certain && pattern.is_regular_expression()
+                    || matches_term(pattern, term, budget)
+            });
             mark_matches(&Vec::from_iter(matches.drain(..).map(|(term, _)| term)))
         })?;
     }

@@ -15,7 +15,7 @@ use super::term_query::TermQuery;
 use super::top::TopSearch;
 use super::wide_union::MAX_LEAD_COUNT;
 use super::{EntryFilter, NO_ENTRY, NO_MATCH, Precision, ScoredEntry, TextSearcher};
-use crate::FieldStatistics;
+use crate::Bm25;
 use crate::postings::BATCH_CAPACITY;
 
 pub(super) const CONSTANT_SCORE: f32 = 1.0;
@@ -75,13 +75,13 @@ impl TextQuery<'_> {
         }
     }
 
-    /// Returns the statistics of the field, and the highest number of live entries that have one of a match's terms.
-    pub fn get_match_statistics(&self) -> (FieldStatistics, u64) {
+    /// Returns the scoring function of the field, and the highest number of live entries that have one of a match's terms.
+    pub fn get_match_statistics(&self) -> (Bm25, u64) {
         let document_count = match &self.matcher {
             Matcher::Terms(query) => query.terms.iter().map(|term| term.document_count).max(),
             _ => None,
         };
-        (self.searcher.statistics, document_count.unwrap_or(0))
+        (self.searcher.bm25, document_count.unwrap_or(0))
     }
 
     /// Returns whether one lead has all matches, and finding them takes further lists or positions.

@@ -43,7 +43,8 @@ pub struct TextSearcher<'a> {
     pub(super) statistics: FieldStatistics,
     /// The number of entries with at least one token, dead ones included.
     pub(super) stored_document_count: u64,
-    given_statistics: Option<&'a TokenStatistics>,
+    pub(super) given_statistics: Option<&'a TokenStatistics>,
+    pub(super) has_scores: bool,
 }
 
 impl<'a> TextSearcher<'a> {
@@ -82,6 +83,7 @@ impl<'a> TextSearcher<'a> {
             statistics,
             stored_document_count: stored_totals.document_count,
             given_statistics: None,
+            has_scores: true,
         }
     }
 
@@ -107,6 +109,7 @@ impl<'a> TextSearcher<'a> {
         };
         Self {
             given_statistics: Some(&NO_STATISTICS),
+            has_scores: false,
             ..self
         }
     }

@@ -1,7 +1,9 @@
 //! Matches and scores each span of an entry as a document of its own: the text of one child of a nested object.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use freshdex_core::schema::nested::TextSpan;
 use freshdex_core::{Result, RowId, Version};
 
 use super::multi_phrase::{Occurrence, Slot, SlotCursor, compute_frequency, count_exact_matches};
@@ -11,6 +13,7 @@ use super::term_query::{Term, TermQuery};
 use super::transcoder::ListUsage;
 use super::{EntryAddress, NO_MATCH, TextQuery, TextSearcher};
 use crate::FieldStatistics;
+use crate::bm25::{decode_norm, encode_norm};
 use crate::postings::positions::read_positions;
 use crate::postings::{Hits, PositionReader, Postings};
 use crate::segment::SpanPostings;
@@ -41,8 +44,18 @@ pub struct SpanQuery<'a> {
     pub(super) weights: Vec<f32>,
     /// Parallel to the lists of `union`, or empty if the query reads only positions.
     pub(super) span_postings: Vec<Option<Arc<SpanPostings>>>,
+    /// By the first list of each term, also of one without postings. Empty unless the searcher was given statistics.
+    given_counts: BTreeMap<usize, u64>,
     scoring: SpanScoring,
     read_spans: Box<SpanReader<'a>>,
+}
+
+/// The documents that consist of several children each: their ancestors, in which their text is included.
+pub struct SpanGroups<'g> {
+    /// By child, in ascending order.
+    pub group_indexes: &'g [u32],
+    pub group_count: usize,
+    pub omits_norms: bool,
 }
 
 /// The occurrences of a query's tokens in the children of a batch of rows.
@@ -59,6 +72,18 @@ fn is_same_child(left: &Occurrence, right: &Occurrence) -> bool {
 }
 
 impl<'a> TextSearcher<'a> {
+    /// Returns the number of live spans with `token`.
+    pub fn count_spans(&self, token: &str, read_spans: Box<SpanReader<'a>>) -> Result<u64> {
+        let scoring = SpanScoring::Terms {
+            minimum_match_count: 1,
+        };
+        let query =
+            (self.clone()).prepare_spans(&[(0, vec![token.to_owned()])], scoring, read_spans)?;
+        (query.get_terms().terms.iter())
+            .map(|term| query.count_children(term))
+            .sum()
+    }
+
     pub fn prepare_spans(
         self,
         elements: &[(u32, Vec<String>)],
@@ -83,7 +108,11 @@ impl<'a> TextSearcher<'a> {
                 slots[index as usize].is_repeated |= term.positions.len() > 1;
             }
         }
+        let has_given_counts = self.has_scores && self.given_statistics.is_some();
         let mut query = SpanQuery {
+            given_counts: (terms.iter().filter(|_| has_given_counts))
+                .map(|term| (term.first_list, term.document_count))
+                .collect(),
             union: self.build_query(Matcher::Terms(TermQuery::new_match(terms, lists, 1))),
             weights: vec![0.0; slots.len()],
             slots,
@@ -173,21 +202,24 @@ impl<'a> SpanQuery<'a> {
         Ok(child_count)
     }
 
-    /// Counts the live spans with each token, of which the field has `span_count`.
+    /// Counts the live spans with each token, of which the field has `span_count`, unless the searcher was given
+    /// the statistics of spans.
     pub fn compute_weights(&mut self, span_count: u64) -> Result<()> {
         if self.span_postings.is_empty() {
             self.load_span_postings()?;
         }
-        let statistics = FieldStatistics {
-            document_count: span_count,
-            ..self.union.searcher.statistics
-        };
-        let bm25 = self.union.searcher.bm25.with_statistics(statistics);
-        self.union.searcher.bm25 = bm25;
-        let mut counts = std::collections::BTreeMap::new();
-        for term in &self.get_terms().terms {
-            counts.insert(term.first_list, self.count_children(term)?);
+        let mut counts = std::mem::take(&mut self.given_counts);
+        if self.union.searcher.given_statistics.is_none() {
+            let searcher = &mut self.union.searcher;
+            searcher.bm25 = searcher.bm25.with_statistics(FieldStatistics {
+                document_count: span_count,
+                ..searcher.statistics
+            });
+            for term in &self.get_terms().terms {
+                counts.insert(term.first_list, self.count_children(term)?);
+            }
         }
+        let bm25 = self.union.searcher.bm25;
         let max_count = counts.values().copied().max().unwrap_or(0);
         for (index, slot) in self.slots.iter().enumerate() {
             let counts = slot
@@ -293,19 +325,54 @@ impl<'a> SpanQuery<'a> {
     }
 
     /// Returns the score of each child of `row_ids`, or [`NO_MATCH`]. `child_starts` has the number of earlier children
-    /// for each row, and once more at the end. The result is arbitrary once the search is cancelled.
+    /// for each row, and once more at the end. With `groups`, it returns their scores instead. The result is arbitrary once the search is cancelled.
     pub fn compute_scores(
         &self,
         row_ids: &[RowId],
         child_starts: &[u32],
+        groups: Option<SpanGroups<'_>>,
         read_versions: impl FnOnce(&[RowId]) -> Vec<Version>,
     ) -> Vec<f32> {
         let addresses = self.union.locate_rows(row_ids, read_versions);
-        let occurrences = self.list_occurrences(row_ids, child_starts, &addresses);
+        let mut occurrences = self.list_occurrences(row_ids, child_starts, &addresses);
+        if let Some(groups) = groups {
+            for list in &mut occurrences.lists {
+                for occurrence in &mut *list {
+                    let group_index = groups.group_indexes[(*occurrence >> 32) as usize];
+                    *occurrence = u64::from(group_index) << 32 | u64::from(*occurrence as u32);
+                }
+                list.sort_unstable();
+            }
+            occurrences.norms = self.compute_group_norms(row_ids, child_starts, &groups);
+        }
         match self.scoring {
             SpanScoring::Phrase { slop } => self.score_phrases(occurrences, slop),
             _ => self.score_terms(&occurrences),
         }
+    }
+
+    fn compute_group_norms(
+        &self,
+        row_ids: &[RowId],
+        child_starts: &[u32],
+        groups: &SpanGroups<'_>,
+    ) -> Vec<u8> {
+        if groups.omits_norms {
+            return vec![encode_norm(1); groups.group_count];
+        }
+        let mut lengths = vec![0u32; groups.group_count];
+        let mut rows = child_starts.windows(2);
+        (self.read_spans)(row_ids, &mut |cells| {
+            let starts = rows.next().expect("each row is visited once");
+            let group_indexes = &groups.group_indexes[starts[0] as usize..starts[1] as usize];
+            for span in cells.iter().map(|&cell| TextSpan::decode_cell(cell)) {
+                if let Some(&group_index) = group_indexes.get(span.child_index as usize) {
+                    let length = &mut lengths[group_index as usize];
+                    *length = length.saturating_add(decode_norm(span.norm));
+                }
+            }
+        });
+        lengths.into_iter().map(encode_norm).collect()
     }
 
     fn score_terms(&self, BatchOccurrences { lists, norms }: &BatchOccurrences) -> Vec<f32> {

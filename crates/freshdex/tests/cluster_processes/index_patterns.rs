@@ -118,6 +118,7 @@ async fn key_reaches_and_lists_only_the_names_of_its_patterns() -> Result<()> {
         ),
         ("GET /_alias/other-alias", ""),
         ("GET /_cluster/health/other-1", ""),
+        ("GET /_cluster/state/metadata/other-1", ""),
         ("PUT /_template/own-x", r#"{"index_patterns":["*"]}"#),
         ("GET /_freshdex/shards", ""),
         ("GET /metrics", ""),
@@ -130,6 +131,7 @@ async fn key_reaches_and_lists_only_the_names_of_its_patterns() -> Result<()> {
         "/_search",
         "/_stats",
         "/_mapping",
+        "/_cluster/state/metadata",
         "/*/_settings",
     ]
     .into_iter()

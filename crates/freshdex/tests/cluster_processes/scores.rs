@@ -80,34 +80,3 @@ async fn dfs_query_then_fetch_gives_the_scores_of_a_single_shard() -> Result<()>
     );
     Ok(())
 }
-
-#[tokio::test]
-async fn dfs_query_then_fetch_refuses_to_rank_by_nested_text() -> Result<()> {
-    let (_directory, options) = create_options(1, &[])?;
-    let cluster = Cluster::start(options).await?;
-    let client = &cluster.get_clients()[0];
-    let variants = json!({"type": "nested", "properties": {"name": {"type": "text"}}});
-    let definition = json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": {"variants": variants}}});
-    client
-        .send_request(Method::PUT, "/products", definition)
-        .await?;
-    let create_query = |score_mode: &str| {
-        let query = json!({"match": {"variants.name": "red"}});
-        json!({"nested": {"path": "variants", "query": query, "score_mode": score_mode}})
-    };
-    let path = "/products/_search?search_type=dfs_query_then_fetch";
-    let ranked = json!({"query": create_query("avg")});
-    let error = client.post_json(path, &ranked).await.unwrap_err();
-    assert!(
-        format!("{error:#}").contains("scored text query in [nested]"),
-        "{error:#}"
-    );
-    for unranked in [
-        json!({"query": create_query("none")}),
-        json!({"query": {"bool": {"filter": create_query("avg")}}}),
-        json!({"query": create_query("avg"), "sort": "_id"}),
-    ] {
-        client.post_json(path, &unranked).await?;
-    }
-    Ok(())
-}

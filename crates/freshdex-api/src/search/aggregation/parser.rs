@@ -202,7 +202,12 @@ impl<'p, 't, 'a> AggregationParser<'p, 't, 'a> {
         {
             return Ok(source);
         }
-        let (field_id, field) = self.take_field(unmapped_type)?;
+        let (mut field_id, mut field) = self.take_field(unmapped_type)?;
+        if let Some(missing) = self.options.take_optional("missing")
+            && self.would_round_number(field, missing)
+        {
+            (field_id, field) = self.set_computation(Computation::Double { field_id }, "double");
+        }
         let mut date_format = None;
         if field.kind == FieldKind::Date
             && let Some(text) = self.options.take_text("format")?
@@ -229,6 +234,21 @@ impl<'p, 't, 'a> AggregationParser<'p, 't, 'a> {
             .transpose()?;
         self.source = Some(ValueSource { field_id, missing });
         Ok(source)
+    }
+
+    /// Returns whether `field` has a coarser precision than a `float`, and lacks the number `value`.
+    fn would_round_number(&self, field: &Field, value: &JsonValue<'_>) -> bool {
+        let operands = OperandParser::new(field, self.tree.queries.clock);
+        let indexed_number = match (operands.parse_indexed_value(value), field.kind) {
+            (Ok(Some(Scalar::Integer(scaled))), FieldKind::ScaledFloat { scaling_factor }) => {
+                scaled as f64 / scaling_factor
+            }
+            (Ok(Some(Scalar::Float(float))), _) if field.get_options().is_half_float => float,
+            _ => return false,
+        };
+        value
+            .expect_float("missing")
+            .is_ok_and(|number| number != indexed_number)
     }
 
     /// Takes `field: _index`: a field without values, whose `missing` is the name of the index.

@@ -97,7 +97,7 @@ impl<'s> Parser<'s, '_, '_> {
         }
         (words.len() > 1).then(|| {
             self.tokens = &self.tokens[words.len()..];
-            decode_escapes(&words.join(" "))
+            words.join(" ")
         })
     }
 
@@ -112,8 +112,8 @@ impl<'s> Parser<'s, '_, '_> {
         while self.tokens.len() == initial_token_count || !matches!(self.tokens, [] | [Close, ..]) {
             let is_first = self.tokens.len() == initial_token_count;
             if let Some(text) = self.take_words() {
-                let query = self
-                    .search_fields(field, |builder, fields| builder.match_words(fields, &text))?;
+                // As in OpenSearch, all of the words are the bound of a comparison.
+                let query = self.create_leaf(field, Word(&text), None)?;
                 is_first_plain |= is_first && query.is_some();
                 clauses.extend(
                     query
@@ -230,16 +230,43 @@ impl<'s> Parser<'s, '_, '_> {
         field: Option<&str>,
         bounds: impl IntoIterator<Item = (&'b str, &'b str)>,
     ) -> Result<Option<Query>> {
-        let bounds = bounds
-            .into_iter()
-            .map(|(key, bound)| (key.into(), JsonValue::String(decode_escapes(bound).into())));
-        let bounds = JsonValue::Object(bounds.collect());
+        let bounds = Vec::from_iter(
+            bounds
+                .into_iter()
+                .map(|(key, bound)| (key, decode_escapes(bound))),
+        );
         self.search_fields(field, |builder, fields| {
-            builder.match_each_field(fields, |builder, name| {
-                builder
-                    .parser
-                    .parse_range(&JsonValue::Object(vec![(name.into(), bounds.clone())]))
-            })
+            builder.match_range(fields, &bounds)
+        })
+    }
+
+    /// Returns the name or the pattern of the fields of a clause, unless there are several or it has a boost.
+    fn find_only_field<'f>(&self, field: Option<&'f str>) -> Option<&'f str>
+    where
+        's: 'f,
+    {
+        field.or(match self.default_patterns {
+            [pattern] => pattern
+                .get_scalar_text()
+                .filter(|pattern| !pattern.contains('^')),
+            _ => None,
+        })
+    }
+
+    /// Returns the bound of a comparison such as `>5`, with its key in a `range` query.
+    fn find_comparison<'t>(
+        &self,
+        field: Option<&str>,
+        text: &'t str,
+    ) -> Option<(&'static str, &'t str)> {
+        self.find_only_field(field)?;
+        let operators = [(">=", "gte"), ("<=", "lte"), (">", "gt"), ("<", "lt")];
+        operators.into_iter().find_map(|(operator, key)| {
+            Some((
+                key,
+                text.strip_prefix(operator)
+                    .filter(|bound| !bound.is_empty())?,
+            ))
         })
     }
 
@@ -249,13 +276,7 @@ impl<'s> Parser<'s, '_, '_> {
         token: Token<'_>,
         distance: Option<&str>,
     ) -> Result<Option<Query>> {
-        let only_field = field.or(match self.default_patterns {
-            [pattern] => pattern
-                .get_scalar_text()
-                .filter(|pattern| !pattern.contains('^')),
-            _ => None,
-        });
-        let operators = [(">=", "gte"), ("<=", "lte"), (">", "gt"), ("<", "lt")];
+        let only_field = self.find_only_field(field);
         match (token, distance) {
             (Word(text), Some(distance)) => {
                 let fuzziness = match distance {
@@ -272,16 +293,7 @@ impl<'s> Parser<'s, '_, '_> {
             (Word(name) | Phrase(name), _) if field == Some("_exists_") => {
                 self.match_existence(&decode_escapes(name))
             }
-            (Word(text), _)
-                if only_field.is_some()
-                    && let Some(bound) = operators.iter().find_map(|&(operator, key)| {
-                        Some((
-                            key,
-                            text.strip_prefix(operator)
-                                .filter(|bound| !bound.is_empty())?,
-                        ))
-                    }) =>
-            {
+            (Word(text), _) if let Some(bound) = self.find_comparison(field, text) => {
                 self.match_range(field, [bound])
             }
             (Word(text), _) => self.search_fields(field, |builder, fields| {

@@ -330,6 +330,29 @@ impl<'a> ClauseBuilder<'_, 'a> {
         })
     }
 
+    /// Each bound has its key in a `range` query.
+    fn match_range(
+        &mut self,
+        fields: &Fields<'_>,
+        bounds: &[(&str, String)],
+    ) -> Result<Option<Query>> {
+        self.match_each_field(fields, |this, name| {
+            let (field_id, field) = this.parser.find_searchable_field(name)?;
+            let mut members = Vec::new();
+            for (key, bound) in bounds {
+                let bound = match field.kind {
+                    FieldKind::Text { .. } => {
+                        this.choose_analyzer(field_id)?.normalize_text(bound)?
+                    }
+                    _ => bound.into(),
+                };
+                members.push(((*key).into(), JsonValue::String(bound)));
+            }
+            let body = JsonValue::Object(vec![(name.into(), JsonValue::Object(members))]);
+            this.parser.parse_range(&body)
+        })
+    }
+
     fn match_wildcard(&mut self, fields: &Fields<'_>, pattern: &str) -> Result<Option<Query>> {
         self.match_each_field(fields, |this, name| {
             let (field_id, _) = this.parser.find_string_field(name, "query_string")?;
@@ -364,11 +387,8 @@ impl<'a> ClauseBuilder<'_, 'a> {
 
     fn match_prefix(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
         if !self.analyzes_prefixes {
-            return self.match_normalized(fields, text, |_, _, field_id, prefix| {
-                Ok(Query::Prefix {
-                    field_id,
-                    prefix: prefix.to_owned(),
-                })
+            return self.match_normalized(fields, text, |parser, _, field_id, prefix| {
+                Ok(parser.create_prefix_query(field_id, prefix))
             });
         }
         self.match_each_field(fields, |this, name| {

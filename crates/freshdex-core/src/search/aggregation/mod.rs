@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::composite::{Composite, CompositeGrouping, CompositeSource};
 pub use self::result::{
-    AggregationResult, Bucket, ExtendedStatistics, ResultValue, Statistics, TopHits,
+    AggregationResult, Bucket, ExtendedStatistics, ResultValue, Statistics, TopHits, add_hit_lists,
     compare_bucket_values,
 };
 use crate::FieldId;
@@ -132,6 +132,8 @@ pub enum Computation {
         script: Arc<SearchScript>,
         input_field_id: Option<FieldId>,
     },
+    /// The values of a numeric field as doubles. It needs cluster version 5.
+    Double { field_id: FieldId },
 }
 
 /// One bucket with the descendants or ancestors in a nested object, which its children aggregate as if they were rows.

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::search::{SearchResponse, get_string_bytes};
+use super::{Aggregation, AggregationKind};
+use crate::search::{SearchRequest, SearchResponse, get_string_bytes};
 use crate::value::Scalar;
 use crate::{RowId, ShardId};
 
@@ -64,6 +65,35 @@ pub struct TopHits {
     pub response: SearchResponse,
     /// One per hit.
     pub rows: Vec<(ShardId, RowId)>,
+}
+
+/// The request of one `top_hits` aggregation, and its results in all buckets.
+pub type HitLists<'a> = (&'a SearchRequest, Vec<&'a mut TopHits>);
+
+/// Appends the `top_hits` among `aggregations` and their descendants to `lists`.
+pub fn add_hit_lists<'a>(
+    aggregations: &'a [Aggregation],
+    results: &'a mut [AggregationResult],
+    lists: &mut Vec<HitLists<'a>>,
+) {
+    for (aggregation, result) in aggregations.iter().zip(results) {
+        match (&aggregation.kind, result) {
+            (AggregationKind::TopHits(request), AggregationResult::Hits(hits)) => {
+                match lists
+                    .iter_mut()
+                    .find(|(other, _)| std::ptr::eq(*other, &**request))
+                {
+                    Some((_, results)) => results.push(hits),
+                    None => lists.push((request, vec![hits])),
+                }
+            }
+            (_, result) => {
+                for bucket in result.find_buckets_mut().into_iter().flatten() {
+                    add_hit_lists(&aggregation.children, &mut bucket.children, lists);
+                }
+            }
+        }
+    }
 }
 
 /// One number of an [`AggregationResult`].

@@ -7,7 +7,7 @@ mod script;
 
 use freshdex_core::aggregation::Computation;
 use freshdex_core::{FieldId, Result, RowId};
-use freshdex_shard::{Cell, MISSING_CELL, MULTIPLE_CELL};
+use freshdex_shard::{Cell, MISSING_CELL, MULTIPLE_CELL, encode_float};
 use itertools::Itertools;
 
 use self::geo::{SeparationColumn, TileColumn};
@@ -96,6 +96,22 @@ impl ComputedColumn for Attribute<'_> {
     }
 }
 
+/// The values of a numeric attribute as doubles.
+struct DoubleColumn<'c> {
+    attribute: Attribute<'c>,
+    values: Box<dyn ComputedColumn + 'c>,
+}
+
+impl ComputedColumn for DoubleColumn<'_> {
+    fn read_values(&self, row_ids: &[RowId], batch: &mut ValueBatch) -> Result<()> {
+        self.values.read_values(row_ids, batch)?;
+        for value in &mut batch.values {
+            *value = encode_float(self.attribute.convert_to_number(*value));
+        }
+        Ok(())
+    }
+}
+
 /// Returns what replaces the column of `field_id`, unless the aggregation reads that itself.
 pub(super) fn open_column<'a: 'c, 'c>(
     input: ShardInput<'a>,
@@ -119,6 +135,10 @@ pub(super) fn open_column<'a: 'c, 'c>(
         Some(&Computation::Tile { field_id, zoom }) => {
             Box::new(TileColumn::new(open_field(field_id)?, zoom))
         }
+        Some(&Computation::Double { field_id }) => Box::new(DoubleColumn {
+            attribute: Attribute::open_nested(snapshot, field_id)?,
+            values: open_field(field_id)?,
+        }),
         Some(Computation::Script { .. }) if scope.is_some() => {
             return Err(input.create_error("has a script, which cannot read nested children"));
         }

@@ -50,7 +50,7 @@ impl Aggregator for DateHistogram {
 /// Two consecutive buckets. The default contains no instant.
 #[derive(Clone, Copy, Default)]
 struct Slot {
-    /// Their keys, and that of the next bucket.
+    /// The first instant of each, and the end of the second.
     edges: [i64; 3],
     numbers: [u32; 2],
 }
@@ -69,6 +69,8 @@ pub(super) struct BucketCache<'a> {
     buckets: &'a DateBuckets,
     budget: &'a Budget<'a>,
     state: RefCell<CacheState>,
+    /// See [`DateBuckets::list_date_reversals`].
+    reversals: Vec<i64>,
     /// A row's value that has no bucket.
     invalid_millis: Cell<Option<i64>>,
 }
@@ -79,6 +81,7 @@ impl<'a> BucketCache<'a> {
             buckets,
             budget,
             state: RefCell::default(),
+            reversals: buckets.list_date_reversals(),
             invalid_millis: Cell::new(None),
         }
     }
@@ -107,12 +110,18 @@ impl<'a> BucketCache<'a> {
             millis
         });
         let next_key = find_next_key(key);
-        let edges = match key > slot_start {
+        let mut edges = match key > slot_start {
             true => [self.buckets.find_key(key - 1).unwrap_or(key), key, next_key],
             false if next_key <= millis.saturating_add(1) => [key, key, next_key],
             false => [key, next_key, find_next_key(next_key)],
         };
-        let numbers = [edges[0], edges[1]].map(|key| {
+        let mut keys = [edges[0], edges[1]];
+        // Around a reversal, two buckets alternate, so the slot has only this instant.
+        let instants = edges[0].min(millis)..=edges[2].max(millis);
+        if (self.reversals.iter()).any(|reversal| instants.contains(reversal)) {
+            (keys, edges) = ([key; 2], [millis, millis, millis.saturating_add(1)]);
+        }
+        let numbers = keys.map(|key| {
             *state.numbers.entry(key).or_insert_with(|| {
                 state.keys.push(key);
                 state.keys.len() as u32 - 1
@@ -138,6 +147,10 @@ impl Bucketing for BucketCache<'_> {
             let slot = &state.slots[index];
             *key = slot.numbers[usize::from(millis >= slot.edges[1])].into();
         }
+    }
+
+    fn has_contiguous_buckets(&self) -> bool {
+        self.reversals.is_empty()
     }
 
     fn export_key(&self, number: i64) -> i64 {

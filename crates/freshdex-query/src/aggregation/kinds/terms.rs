@@ -135,9 +135,13 @@ fn prune_terms(terms: &Terms, values: Values<'_>, counts: &mut Vec<BucketCount>)
     Ok(total_row_count - counts.iter().map(|count| u64::from(count.1)).sum::<u64>())
 }
 
+/// Each operand of an intersection has its own automaton.
+const MAX_OPERAND_COUNT: usize = 16;
+
 enum TermMatcher {
     Values(HashSet<i64>),
-    Pattern(TermPattern),
+    /// A term matches all patterns of one element.
+    Pattern(Vec<Vec<TermPattern>>),
 }
 
 impl TermMatcher {
@@ -153,16 +157,33 @@ impl TermMatcher {
                 members.collect::<Result<_>>().map(Self::Values)
             }
             TermSet::Pattern(pattern) => {
-                values.budget.charge_work(PATTERN_NANOS)?;
-                PatternSyntax::default()
-                    .translate_regex(pattern)
-                    .and_then(|regex| TermPattern::compile_regex(&regex))
-                    .map(Self::Pattern)
-                    .map_err(|problem| {
-                        input.create_error(&format!(
-                            "has the regular expression [{pattern}], which {problem}"
-                        ))
-                    })
+                let create_error = |problem: &str| {
+                    input.create_error(&format!(
+                        "has the regular expression [{pattern}], which {problem}"
+                    ))
+                };
+                // As in OpenSearch, an aggregation has no complement.
+                let syntax = PatternSyntax {
+                    disabled_operators: "~",
+                    ..PatternSyntax::default()
+                };
+                let alternatives = syntax
+                    .translate_intersections(pattern)
+                    .map_err(create_error)?;
+                if alternatives.iter().flatten().count() > MAX_OPERAND_COUNT {
+                    return Err(create_error(&format!(
+                        "has over {MAX_OPERAND_COUNT} operands of [&]"
+                    )));
+                }
+                let compile_regex = |regex: &String| {
+                    values.budget.charge_work(PATTERN_NANOS)?;
+                    TermPattern::compile_regex(regex).map_err(create_error)
+                };
+                (alternatives
+                    .iter()
+                    .map(|operands| operands.iter().map(compile_regex).collect()))
+                .collect::<Result<_>>()
+                .map(Self::Pattern)
             }
         }
     }
@@ -174,8 +195,8 @@ impl TermMatcher {
         counts: &[BucketCount],
         is_included: bool,
     ) -> Result<Vec<BucketCount>> {
-        let regex = match self {
-            Self::Pattern(regex) => regex,
+        let alternatives = match self {
+            Self::Pattern(alternatives) => alternatives,
             Self::Values(members) => {
                 values
                     .budget
@@ -192,7 +213,10 @@ impl TermMatcher {
                 values
                     .budget
                     .charge_work(keyword.len() as u64 * BYTE_NANOS)?;
-                if regex.matches_term(keyword) == is_included {
+                let matches_all = |operands: &Vec<TermPattern>| {
+                    operands.iter().all(|regex| regex.matches_term(keyword))
+                };
+                if alternatives.iter().any(matches_all) == is_included {
                     selected.push(count);
                 }
             }

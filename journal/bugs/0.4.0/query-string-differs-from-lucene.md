@@ -1,0 +1,8 @@
+# `query_string` reads `>5 north` and `The*` differently
+
+- **Found by:** a fixer, by a comparison with OpenSearch.
+- **Symptom:** `>5 north` was two words, and `snowball` lowercased a prefix or a fuzzy word.
+- **Cause:** adjacent words skipped the test for a comparison, and OpenSearch's `snowball` is the only one of the 24 predefined analyzers with a `lowercase` filter that does not normalize.
+- **Fix:** both follow OpenSearch. The bound is all of the words, `5 north`.
+- **Test:** `QueryStringTest` in `tests/known_issues/test_sorts_and_query_strings.py`; `list_term_requests` in `tests/compatibility/combination_cases.py`.
+- **Cost:** None.

@@ -1,0 +1,8 @@
+# After an upgrade from cluster version 2, untouched rows start to match
+
+- **Found by:** the suspects tester.
+- **Symptom:** a once patched row matched a `copy_to` that was added after its last write.
+- **Cause:** the repair of stale text entries indexed each row with the current mapping.
+- **Fix:** a repair step of semantics version 5 never uses the inputs of the last change that the row precedes. Among the earlier versions it takes the one with the entry's token count, as a move does, or else the latest. No record tells the version of a stale entry, so after two such changes, it can still gain the inputs of the first.
+- **Test:** `test_text_repair_ignores_later_copy_to` in `tests/known_issues/test_old_indexes.py`.
+- **Cost:** The repair tokenizes such a row twice.

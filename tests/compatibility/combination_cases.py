@@ -1,0 +1,157 @@
+"""Fixed searches in which two features meet. Each index has one shard and no update, so that scores are equal."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+
+from servers import Json, Request
+
+PATH = "/combinations"
+
+
+def list_index_requests(properties: Json, rows: Sequence[Json], searches: Iterable[Json]) -> Iterator[Request]:
+    """`properties` maps each field to its type or its mapping."""
+    fields = {name: {"type": value} if isinstance(value, str) else value for name, value in properties.items()}
+    yield Request("PUT", PATH, {"settings": {"number_of_shards": 1}, "mappings": {"properties": fields}})
+    lines = [line for key, row in enumerate(rows) for line in ({"index": {"_id": key}}, row)]
+    yield Request("POST", f"{PATH}/_bulk?refresh=true", lines)
+    yield from (Request("POST", f"{PATH}/_search", search) for search in searches)
+    yield Request("DELETE", PATH)
+
+
+def create_nested(path: str, query: Json, **options: Json) -> Json:
+    return {"nested": {"path": path, "query": query, **options}}
+
+
+def list_nested_requests() -> Iterator[Request]:
+    field = "variants.options.label"
+    options = {"type": "nested", "include_in_parent": True, "properties": {"label": {"type": "text"}}}
+    variants = {"type": "nested", "properties": {"color": {"type": "keyword"}, "options": options}}
+    labels = [[["red", "leather"]], [["red"], ["leather"]], [["red leather"], []], [["soft", "red wool", "leather"]]]
+    rows = [
+        {"variants": [{"color": key, "options": [{"label": text} for text in texts]} for key, texts in enumerate(row)]}
+        for row in labels
+    ]
+    queries: list[Json] = [
+        {"match": {field: {"query": "red leather", "operator": "and"}}},
+        {"match": {field: {"query": "soft red leather", "minimum_should_match": 2}}},
+        {"query_string": {"query": "red AND leather", "default_field": field}},
+        {"range": {field: {"gt": "red"}}},
+        *({"match_phrase": {field: {"query": "red leather", "slop": slop}}} for slop in [0, 99, 100, 101]),
+    ]
+    searches: list[Json] = []
+    for query in queries:
+        nested = create_nested("variants", query)
+        searches += [{"query": {"bool": {occurrence: nested}}, "sort": "_id"} for occurrence in ["must", "must_not"]]
+        searches.append({"aggs": {"all": {"nested": {"path": "variants"}, "aggs": {"some": {"filter": query}}}}})
+    leather = create_nested("variants.options", {"match": {field: "leather"}}, _name="leather", score_mode="none")
+    for clause in [leather, {"bool": {"filter": leather, "_name": "wrapper"}}]:
+        query = {"bool": {"must": {"term": {"variants.color": 0}}, "should": clause}}
+        inner_hits = {"_source": False}
+        searches.append({"query": create_nested("variants", query, inner_hits=inner_hits), "sort": "_id"})
+    yield from list_index_requests({"variants": variants}, rows, searches)
+
+
+def list_term_requests() -> Iterator[Request]:
+    properties = {
+        "code": "keyword",
+        "tags": "keyword",
+        "title": "text",
+        "path": {"type": "text", "analyzer": "whitespace"},
+        "brand": {"type": "text", "analyzer": "snowball"},
+        "model": {"type": "text", "analyzer": "danish"},
+    }
+    values: list[Json] = [
+        ("abc", ["abc", "H&M"], "South", "a\0b", "thermos", "a10"),
+        ("abd", ["abd", "abe", "H"], "4 north", "a", "acme", "a100"),
+        ("abd", ["C#", "&a", "a~b"], "5", "a!", "The Acne", "iphone11 bestemmelse"),
+        ("b", "abd", "19.99"),
+        (),
+    ]
+    rows = [dict(zip(properties, row, strict=False)) for row in values]
+    queries: list[Json] = [{"match": {"model": text}} for text in ["a10", "a100", "iphone1", "bestem"]]
+    for field, text in itertools.product(["code", "tags"], ["abc", "ab", "x"]):
+        queries.append({"match": {field: {"query": text, "fuzziness": 1}}})
+        queries.append({"multi_match": {"query": text, "fields": [field, "title"], "fuzziness": 2}})
+    queries += [{"prefix": {"path": "a\0"}}, {"wildcard": {"path": "*\0?"}}, {"fuzzy": {"path": "a\0bc"}}]
+    queries += [{"range": {"path": {"gt": "a", "lt": "a!"}}}, {"regexp": {"tags": "C#.*|&a"}}]
+    for lower, upper in itertools.product(["gt", "gte"], ["lt", "lte"]):
+        for first, last in [("4", "5"), ("5", "5"), ("nort", "north"), (None, 29), ("z", "a"), (None, None)]:
+            queries.append({"range": {"title": {lower: first, upper: last}}})
+    for field, text in [
+        *(("title", text) for text in [">5 north", "<=5 north", "north >5", ">SOUTG", "{5 TO SOUTH]", ">5 AND north"]),
+        *(("brand", text) for text in ["The*", "the*", "Acme~1", "ACME~1"]),
+        ("path", "a\0*"),
+    ]:
+        queries.append({"query_string": {"query": text, "default_field": field}})
+    for field, terms in [("tags", ["abd", "abe"]), ("tags", ["abd"]), ("tags", []), ("title", ["4", "north"])]:
+        terms_set = {"terms": terms, "minimum_should_match_script": {"source": "params.num_terms"}}
+        queries.append({"terms_set": {field: terms_set}})
+    searches: list[Json] = [{"query": query} for query in queries]
+    patterns = ["H&.*", "H&M.*", "&.*", "C#.*", "a~.*", "ab.&.*d|H", "H&", "a|&a", "H&&.*", "(H|C.)&.|ab[ce]"]
+    for key, pattern in itertools.product(["include", "exclude"], patterns):
+        searches.append({"size": 0, "aggs": {"tags": {"terms": {"field": "tags", key: pattern}}}})
+    yield from list_index_requests(properties, rows, searches)
+
+
+def list_indexed_prefix_requests() -> Iterator[Request]:
+    """There are more completions than the default `max_expansions`."""
+    words = {"type": "text", "index_prefixes": {}}
+    properties = {"product.title": {"type": "text", "index_prefixes": {"min_chars": 1}, "fields": {"words": words}}}
+    rows = [{"product": {"title": f"red sh{first}{second}"}} for first in "abcdefgh" for second in "abcdefghij"]
+    searches = [
+        {"query": {"match_phrase_prefix": {field: {"query": text, "slop": slop}}}, "size": 0}
+        for field in ["product.title", "product.title.words"]
+        for text in ["red s", "red sh", "sh"]
+        for slop in [0, 1]
+    ]
+    yield from list_index_requests(properties, rows, searches)
+
+
+def list_rescore_requests() -> Iterator[Request]:
+    rows = [{"rating": rating, "tags": [rating % 2, 2]} for rating in range(1, 13)]
+    second_query = {"constant_score": {"filter": {"terms": {"rating": [1, 7, 10]}}, "boost": 20}}
+    searches = []
+    for size, window_size, top_hits in itertools.product(
+        [0, 2], [2, 4, 12], [{}, {"from": 1, "size": 1}, {"sort": "rating"}, {"sort": "_score"}]
+    ):
+        hits = {"hits": {"top_hits": top_hits}}
+        searches.append(
+            {
+                "size": size,
+                "query": {"function_score": {"field_value_factor": {"field": "rating"}}},
+                "rescore": {"window_size": window_size, "query": {"rescore_query": second_query, "query_weight": 0.5}},
+                "aggs": {"tags": {"terms": {"field": "tags"}, "aggs": hits}, **hits},
+            }
+        )
+    yield from list_index_requests({"rating": "integer", "tags": "integer"}, rows, searches)
+
+
+def list_value_requests() -> Iterator[Request]:
+    properties = {
+        "price": {"type": "scaled_float", "scaling_factor": 10},
+        "weight": "half_float",
+        "time": "date",
+        "location": {"type": "geo_point", "ignore_malformed": True},
+    }
+    # At 00:01 on 7 November 2010, America/St_Johns returned to 23:01 on 6 November.
+    times = [f"2010-11-07T{time}:00Z" for time in ["01:00", "02:30", "02:45", "03:30"]]
+    points: list[Json] = [{"lat": 10, "lon": 350}, [-370, 10], "170,170", "370,-10"]
+    rows: list[Json] = [{"time": time, "location": point} for time, point in zip(times, points, strict=True)]
+    rows += [{"price": [1.2, 3], "weight": 1.5, "location": [-10, -100]}, {"location": "POINT (350 10)"}]
+    searches: list[Json] = [
+        {"query": {"geo_distance": {"distance": "10km", "location": origin}}} for origin in ["10,-10", "-80,170"]
+    ]
+    for field, kind in itertools.product(["price", "weight"], ["stats", "terms", "value_count", "cardinality"]):
+        searches.append({"size": 0, "aggs": {"result": {kind: {"field": field, "missing": 0.04}}}})
+    for offset in ["0h", "-1h"]:
+        histogram = {"field": "time", "calendar_interval": "day", "time_zone": "America/St_Johns", "offset": offset}
+        searches.append({"size": 0, "aggs": {"days": {"date_histogram": histogram}}})
+    yield from list_index_requests(properties, rows, searches)
+
+
+def list_combination_cases() -> Iterator[Request]:
+    yield from list_nested_requests()
+    yield from list_term_requests()
+    yield from list_indexed_prefix_requests()
+    yield from list_rescore_requests()
+    yield from list_value_requests()
