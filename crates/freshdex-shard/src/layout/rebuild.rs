@@ -17,6 +17,8 @@ pub struct RebuildLayout {
     pub has_completed: bool,
     /// Whether the last one has.
     pub is_last_completed: bool,
+    /// Whether the mapping has grown during the last one, so that its first pass may have missed fields.
+    pub has_concurrent_changes: bool,
     pub pending_fields: Vec<FieldId>,
     pub retired_fields: Vec<FieldId>,
     /// The pending indexes with two fields. A row can need an entry without a value in the pending one.
@@ -101,6 +103,10 @@ impl Layout {
             is_last_completed: (schema.changes.iter().rev())
                 .find_map(|change| change.replacement.as_ref())
                 .is_some_and(|replacement| replacement.analysis.is_some()),
+            has_concurrent_changes: (schema.changes.iter().rev())
+                .skip_while(|change| change.replacement.is_none())
+                .nth(1)
+                .is_some_and(|change| change.replacement.is_none()),
             pending_fields: list_fields(FieldStage::Pending),
             retired_fields: list_fields(FieldStage::Retired),
             pending_indexes: Vec::new(),

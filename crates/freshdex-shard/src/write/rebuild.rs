@@ -117,7 +117,13 @@ impl ShardWriter {
             change.keeps_live_fields = is_isolated;
             let stays_outdated = is_isolated && self.may_lack_values(&mut row, row_id)?;
             change.evaluate_rebuild(&mut row, &members, stays_outdated, &[])?;
-        } else if is_isolated && rebuild.is_last_completed && row.keeps_dotted_keys()? {
+        } else if is_isolated
+            && rebuild.is_last_completed
+            && match rebuild.has_concurrent_changes {
+                true => self.may_lack_values(&mut row, row_id)?,
+                false => row.keeps_dotted_keys()?,
+            }
+        {
             let members = row.read_renamed_members()?;
             let members = sort_members(&row, &members);
             change.evaluate_rebuild(&mut row, &members, false, &[])?;

@@ -236,3 +236,23 @@ fn dotted_patch_that_was_encoded_before_the_switch_replaces_the_literal_key() {
     assert_eq!(shard.get_source("key"), Some(json!({"size": {"width": 4}})));
     verify_all_fields(&shard);
 }
+
+#[test]
+fn completed_rebuild_indexes_the_fields_that_were_added_after_its_first_pass() {
+    let mut shard = create_shard(
+        json!({}),
+        json!({"price": {"type": "long"}, "title": {"type": "keyword"}}),
+    );
+    let row = json!({"price": 1, "title": "red lamp", "color": "red"});
+    apply_write(&mut shard, Write::new(Index, "key", row));
+    let version = rebuild_fields(&mut shard, json!({"price": {"type": "double"}}));
+    shard.apply_due_steps();
+    let title = json!({"type": "keyword", "fields": {"words": {"type": "text"}}});
+    add_fields(
+        &mut shard,
+        json!({"color": {"type": "keyword"}, "title": title}),
+    );
+    end_rebuild(&mut shard, RebuildAction::Complete(version));
+    assert_eq!(read_columns(&shard, "key")["color"], ["red"]);
+    verify_all_fields(&shard);
+}
