@@ -9,6 +9,7 @@ use freshdex_core::mapping::{
 };
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Schema};
+use freshdex_flow::MemoryQuota;
 use http::StatusCode;
 use serde_json::{Value, json};
 
@@ -21,7 +22,7 @@ use crate::index_permission::IndexPermission;
 use crate::response::{JsonBuffer, Response, create_json_response};
 use crate::route::Endpoint;
 use crate::search::{check_alias_filter, parse_optional_object};
-use crate::state::Api;
+use crate::state::{Api, ResponsePlan, build_response};
 
 pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let name = request
@@ -162,9 +163,30 @@ pub async fn delete_indexes(request: &mut Request<'_>) -> Result<Response, ApiEr
 /// `GET /{index}`, `_mapping` and `_settings`.
 pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let endpoint = request.route.endpoint;
-    let mut output = JsonBuffer::with_capacity(4096);
+    let indexes = request.list_indexes().await?;
+    // Indexes can share their settings in memory, so the response can be far larger than they are.
+    let plan = ResponsePlan {
+        quota: MemoryQuota::new(&request.api.response_budget),
+        input_bytes: 0,
+        cost_bytes: indexes
+            .iter()
+            .map(|index| index.definition.mappings_json.len())
+            .sum(),
+        deadline: None,
+    };
+    let write = move |output: &mut JsonBuffer| write_definitions(output, &indexes, endpoint);
+    let output = build_response(request.api, plan, write).await?;
+    Ok(output.into_response(StatusCode::OK))
+}
+
+fn write_definitions(
+    output: &mut JsonBuffer,
+    indexes: &[Index],
+    endpoint: Endpoint,
+) -> Result<(), Error> {
     output.push_raw("{");
-    for index in request.list_indexes().await? {
+    for index in indexes {
+        output.check_budget()?;
         output
             .push_separator()
             .push_string(&index.definition.name)
@@ -185,12 +207,12 @@ pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, Api
             output
                 .push_separator()
                 .push_raw(r#""settings":"#)
-                .push_raw(describe_settings(&index).to_string());
+                .push_raw(describe_settings(index).to_string());
         }
         output.push_raw("}");
     }
     output.push_raw("}");
-    Ok(output.into_response(StatusCode::OK))
+    Ok(())
 }
 
 /// `GET /_cluster/state/metadata`, from which clients learn whether an index is closed.

@@ -2,13 +2,15 @@
 //!
 //! Each index is read at its own timestamp, which is as fresh as that of a search of it alone.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind};
 use futures::future::join_all;
 use http::StatusCode;
+use tokio::time::timeout_at;
 
 use super::IndexLookup;
 use super::lookup::confirm_error;
@@ -29,6 +31,15 @@ use crate::state::{
 
 /// The indexes of one search that are read at the same time.
 const INDEX_CONCURRENCY: usize = 16;
+/// Each of them has a parsed copy of the body, so a large body lowers their number.
+const MAX_CONCURRENT_BODY_BYTES: usize = 4 << 20;
+
+fn create_timeout_error(timeout: Duration) -> Error {
+    let message = format!(
+        "the search of several indexes exceeded [timeout] or --query-timeout of {timeout:?}"
+    );
+    Error::new(ErrorKind::DeadlineExceeded, message)
+}
 
 /// A search or a count, before its indexes are known.
 pub(super) struct IndexSetSearch<'a> {
@@ -161,18 +172,31 @@ impl IndexSetSearch<'_> {
         let api = self.api;
         let mut merged = MergedResults::default();
         let mut quota = SourceQuota::new(&api.response_budget, 0);
-        for chunk in selection.chunks(INDEX_CONCURRENCY) {
+        let concurrency =
+            (MAX_CONCURRENT_BODY_BYTES / self.body.len().max(1)).clamp(1, INDEX_CONCURRENCY);
+        let start_time = Instant::now();
+        // The first reads have this deadline themselves, and their errors say what they have waited for.
+        let mut timeout = None;
+        for chunk in selection.chunks(concurrency) {
             let reads = chunk
                 .iter()
                 .map(|(index, scope)| self.read_index(index, scope));
+            let reads = match timeout {
+                None => join_all(reads).await,
+                Some(timeout) => timeout_at((start_time + timeout).into(), join_all(reads))
+                    .await
+                    .map_err(|_| create_timeout_error(timeout))?,
+            };
             let mut results = Vec::new();
             let mut index_quotas = Vec::new();
-            for ((index, _), read) in chunk.iter().zip(join_all(reads).await) {
+            for ((index, _), read) in chunk.iter().zip(reads) {
                 let (result, index_quota);
                 (result, *class, index_quota) = match read {
                     Ok(read) => read,
                     Err(error) => return Err(confirm_error(api, index, error).await),
                 };
+                let request_timeout = result.format.merged_timeout.unwrap_or(api.query_timeout);
+                timeout = Some(request_timeout.min(api.query_timeout));
                 results.push(result);
                 index_quotas.push(index_quota);
             }
@@ -200,7 +224,9 @@ impl IndexSetSearch<'_> {
             quota: quota.into_memory_quota(),
             input_bytes,
             cost_bytes: input_bytes,
-            deadline: None,
+            deadline: timeout
+                .map(|timeout| start_time + timeout)
+                .filter(|_| selection.len() > concurrency),
         };
         let empty_format =
             ResponseFormat::for_no_index(self.parameters.get_flag("rest_total_hits_as_int")?);

@@ -233,6 +233,19 @@ impl Search {
                 fields,
             }));
         }
+        self.format.merged_timeout = self.timeout;
+        // Highlights and inner hits keep the query.
+        let is_kept = |key: &&str| match *key {
+            "query" => {
+                body.find_member("highlight").is_some() || !self.format.inner_hits.is_empty()
+            }
+            _ => true,
+        };
+        self.format.hit_format_bytes = (["query", "highlight", "script_fields"]
+            .into_iter()
+            .filter(is_kept))
+        .filter_map(|key| Some(2 * body.find_member(key)?.to_string().len()))
+        .sum();
         let window_size = self.request.get_window_size();
         self.format.merged_page = self.request.offset as usize..window_size as usize;
         (self.request.offset, self.request.limit) = (0, window_size);
@@ -261,7 +274,16 @@ impl MergedResults {
         }
         let list_kinds = |result: &IndexResult| result.list_value_kinds().collect();
         let common_kinds = find_common_kinds(self.results.iter().map(list_kinds));
-        for (result, hit_count) in self.results.iter_mut().zip(hit_counts) {
+        let aggregating_position = self.find_aggregating_position();
+        for (position, (result, hit_count)) in self.results.iter_mut().zip(hit_counts).enumerate() {
+            // Each format has a copy of parts of the request, so only those stay that the response can need.
+            let format = &mut result.format;
+            if position > 0 && Some(position) != aggregating_position {
+                (format.aggregations, format.deferred_aggregations) = (None, None);
+            }
+            if hit_count == 0 {
+                (format.fields, format.inner_hits, format.hit_format_bytes) = (None, Vec::new(), 0);
+            }
             result.format.common_kinds.clone_from(&common_kinds);
             result.response.hits.truncate(hit_count);
             result.response.hits.shrink_to_fit();
@@ -311,27 +333,37 @@ impl MergedResults {
         Ok(())
     }
 
+    fn find_deferred_aggregations(&self) -> Option<&DeferredAggregations> {
+        self.results
+            .first()?
+            .format
+            .deferred_aggregations
+            .as_deref()
+    }
+
+    /// Returns the first of the results whose index has the most aggregated fields.
+    fn find_aggregating_position(&self) -> Option<usize> {
+        let names = self.find_deferred_aggregations()?.fields.keys();
+        (0..self.results.len()).rev().max_by_key(|&position| {
+            let schema = &self.results[position].definition.schema;
+            names
+                .clone()
+                .filter_map(|name| schema.find_field(name))
+                .count()
+        })
+    }
+
     fn choose_aggregating_index(&self) -> Result<Option<usize>> {
-        let first_format = self.results.first().map(|result| &result.format);
-        let Some(deferred) = first_format.and_then(|format| format.deferred_aggregations.as_ref())
+        let Some((deferred, position)) = self
+            .find_deferred_aggregations()
+            .zip(self.find_aggregating_position())
         else {
             return Ok(None);
         };
+        let chosen = &self.results[position];
         let find_kind = |result: &IndexResult, name: &str| {
             let schema = &result.definition.schema;
             Some(schema.get_field(schema.find_field(name)?).kind)
-        };
-        let count_fields = |result: &IndexResult| {
-            (deferred
-                .fields
-                .keys()
-                .filter_map(|name| find_kind(result, name)))
-            .count()
-        };
-        let results = self.results.iter().enumerate().rev();
-        let Some((position, chosen)) = results.max_by_key(|(_, result)| count_fields(result))
-        else {
-            return Ok(None);
         };
         for (result, (name, has_missing)) in self
             .results
@@ -366,6 +398,11 @@ impl MergedResults {
             .list_responses()
             .map(SearchResponse::estimate_size_bytes);
         sizes
+            .chain(
+                self.results
+                    .iter()
+                    .map(|result| result.format.hit_format_bytes),
+            )
             .chain(aggregations.map(AggregationResult::estimate_size_bytes))
             .sum()
     }

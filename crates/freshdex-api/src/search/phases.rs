@@ -99,7 +99,7 @@ impl QueryParser<'_> {
         let query = self.parse_query_body(query_type, body)?;
         if *name != JsonValue::Null {
             self.version_4_feature = Some("[_name]");
-            let named_query = self.restrict_secondary_query(query.clone());
+            let named_query = self.restrict_secondary_query(query.clone())?;
             (self.named_queries).insert(name.expect_text("_name")?.to_owned(), named_query);
         }
         Ok(query)
@@ -123,13 +123,12 @@ impl QueryParser<'_> {
         }
         if let Some(filter) = options.take_optional("filter") {
             // A named subquery must find the same nearest rows as its copy here.
+            let subqueries = (queries.iter())
+                .map(|query| self.restrict_secondary_query(query.clone()))
+                .collect::<Result<Vec<_>>>()?;
             let names = Vec::from_iter(
                 (self.named_queries.iter())
-                    .filter(|(_, named)| {
-                        queries
-                            .iter()
-                            .any(|query| self.restrict_secondary_query(query.clone()) == **named)
-                    })
+                    .filter(|(_, named)| subqueries.contains(named))
                     .map(|(name, _)| name.clone()),
             );
             for name in names {
@@ -194,7 +193,7 @@ impl QueryParser<'_> {
                 .take_integer("window_size", 0..=MAX_RESCORE_WINDOW)?
                 .unwrap_or(DEFAULT_RESCORE_WINDOW),
             query: (self.parse_query(options.take_required("rescore_query")?))
-                .map(|query| self.restrict_secondary_query(query))?,
+                .and_then(|query| self.restrict_secondary_query(query))?,
             score_mode: options.take_choice("score_mode", &modes)?.unwrap_or(Sum),
         };
         outer_options

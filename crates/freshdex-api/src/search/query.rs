@@ -27,7 +27,7 @@ pub(super) struct QueryParser<'a> {
     pub clock: &'a RequestClock,
     pub scope: Option<&'a SearchScope>,
     /// What the aliases of `scope` require of a row.
-    pub alias_filter: Option<Query>,
+    pub(super) alias_filter: Option<super::scope::AliasFilter>,
     /// The aliases that `_index` can match. It does not limit the filter of an alias.
     pub permission: crate::index_permission::IndexPermission,
     /// The most expensive class among the parsed clauses.

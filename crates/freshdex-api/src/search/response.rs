@@ -34,6 +34,10 @@ pub struct ResponseFormat {
     pub(super) merged_page: std::ops::Range<usize>,
     /// See [`super::common_cursor::find_common_kinds`]. It is empty for one index.
     pub(super) common_kinds: Vec<Option<freshdex_core::schema::FieldKind>>,
+    /// The `timeout` of a search of several indexes.
+    pub merged_timeout: Option<std::time::Duration>,
+    /// About the memory of `fields` and `inner_hits`, in a search of several indexes.
+    pub(super) hit_format_bytes: usize,
     pub(super) deferred_aggregations: Option<Arc<super::merge::DeferredAggregations>>,
 }
 

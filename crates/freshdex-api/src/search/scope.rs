@@ -1,5 +1,6 @@
 //! What the name of an index adds to a search: the filters of its aliases, `_index` and `indices_boost`.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use freshdex_core::json::JsonValue;
@@ -108,24 +109,47 @@ pub(super) fn intersect_queries(query: Query, filter: Query) -> Query {
     })
 }
 
-/// Adds `filter` to each vector search in `query`, so that it applies before the nearest rows are chosen.
-fn restrict_vector_searches(query: &mut Query, filter: &Query) {
-    for child in query.list_children_mut() {
-        restrict_vector_searches(child, filter);
-    }
-    let own_filter = match query {
-        Query::Knn { filter, .. } => filter.get_or_insert_with(|| Query::MatchAll.into()),
-        Query::ExactVector { filter, .. } => filter,
-        _ => return,
-    };
-    let previous = std::mem::replace(&mut **own_filter, Query::MatchNone);
-    **own_filter = intersect_queries(previous, filter.clone());
+/// The filter of the aliases through which a request reads an index.
+pub(super) struct AliasFilter {
+    query: Query,
+    json_bytes: usize,
+    copy_count: Cell<usize>,
 }
 
-fn restrict_query(query: &mut Query, filter: &Query) {
-    restrict_vector_searches(query, filter);
-    if !matches!(query, Query::Knn { .. } | Query::ExactVector { .. }) {
-        *query = intersect_queries(std::mem::replace(query, Query::MatchNone), filter.clone());
+impl AliasFilter {
+    /// Each copy counts toward a limit, because the budget of parsed bodies covers only the first.
+    pub(super) fn copy_query(&self) -> Result<Query> {
+        let description =
+            "bytes of alias filters, counted for each vector clause and [global] aggregation";
+        let copied_bytes = self.copy_count.replace(self.copy_count.get() + 1) * self.json_bytes;
+        check_limit(description, copied_bytes, MAX_COPIED_FILTER_BYTES)?;
+        Ok(self.query.clone())
+    }
+
+    /// Adds the filter to each vector search in `query`, so that it applies before the nearest rows are chosen.
+    fn restrict_vector_searches(&self, query: &mut Query) -> Result<()> {
+        for child in query.list_children_mut() {
+            self.restrict_vector_searches(child)?;
+        }
+        let own_filter = match query {
+            Query::Knn { filter, .. } => filter.get_or_insert_with(|| Query::MatchAll.into()),
+            Query::ExactVector { filter, .. } => filter,
+            _ => return Ok(()),
+        };
+        let previous = std::mem::replace(&mut **own_filter, Query::MatchNone);
+        **own_filter = intersect_queries(previous, self.copy_query()?);
+        Ok(())
+    }
+
+    fn restrict_query(&self, query: &mut Query) -> Result<()> {
+        self.restrict_vector_searches(query)?;
+        if !matches!(query, Query::Knn { .. } | Query::ExactVector { .. }) {
+            *query = intersect_queries(
+                std::mem::replace(query, Query::MatchNone),
+                self.copy_query()?,
+            );
+        }
+        Ok(())
     }
 }
 
@@ -154,10 +178,15 @@ impl<'a> QueryParser<'a> {
         self.named_queries.clear();
         self.inner_hits.clear();
         self.permission = scope.permission.clone();
-        self.alias_filter = match <[_; 1]>::try_from(filters) {
+        let query = match <[_; 1]>::try_from(filters) {
             Ok([filter]) => Some(filter),
             Err(filters) => (!filters.is_empty()).then(|| match_any(filters)),
         };
+        self.alias_filter = query.map(|query| AliasFilter {
+            query,
+            json_bytes: scope.get_filter_bytes(),
+            copy_count: Cell::new(0),
+        });
         Ok(())
     }
 
@@ -177,8 +206,8 @@ impl<'a> QueryParser<'a> {
             }
             (Some(filter), true) => query
                 .list_children_mut()
-                .for_each(|subquery| restrict_query(subquery, filter)),
-            (Some(filter), false) => restrict_query(query, filter),
+                .try_for_each(|subquery| filter.restrict_query(subquery))?,
+            (Some(filter), false) => filter.restrict_query(query)?,
             (None, _) => {}
         }
         if boost != 1.0 {
@@ -188,11 +217,11 @@ impl<'a> QueryParser<'a> {
     }
 
     /// Applies the filter of the aliases to the vector searches of a query that only scores or describes hits.
-    pub(super) fn restrict_secondary_query(&self, mut query: Query) -> Query {
+    pub(super) fn restrict_secondary_query(&self, mut query: Query) -> Result<Query> {
         if let Some(filter) = &self.alias_filter {
-            restrict_vector_searches(&mut query, filter);
+            filter.restrict_vector_searches(&mut query)?;
         }
-        query
+        Ok(query)
     }
 
     /// Returns the query for a condition on `_index`, which holds if one of `patterns` names the index or an alias of it.
@@ -214,3 +243,4 @@ impl<'a> QueryParser<'a> {
 
 /// Each value is matched against every alias of the index.
 const MAX_INDEX_TERM_COUNT: usize = 1024;
+const MAX_COPIED_FILTER_BYTES: usize = 4 << 20;

@@ -4,7 +4,7 @@ use freshdex_core::inner_hits::{InnerHit, InnerHitList, InnerHits};
 use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::scoring::ScoringStatistics;
-use freshdex_core::search::{Hit, SearchRequest};
+use freshdex_core::search::{Hit, SearchRequest, SourceFilter};
 use freshdex_core::{Error, FieldId, Result, RowId, ShardId};
 use futures::future::try_join_all;
 
@@ -28,6 +28,11 @@ pub(super) async fn list_inner_hits(
     let (nested_requests, group_requests) =
         requests.split_at(requests.partition_point(|request| request.object_id.is_some()));
     let mut lists = list_nested_hits(reader, request, nested_requests, hits).await?;
+    let measure_lists = |lists: &[InnerHitList]| -> usize {
+        lists.iter().map(InnerHitList::estimate_size_bytes).sum()
+    };
+    let mut size_bytes = lists.iter().map(|lists| measure_lists(lists)).sum();
+    request.source_filter.check_size(size_bytes)?;
     for inner in group_requests {
         let field_id = request
             .collapse_field
@@ -35,17 +40,14 @@ pub(super) async fn list_inner_hits(
         for start in (0..hits.len()).step_by(CONCURRENT_GROUP_COUNT) {
             let hits = &hits[start..hits.len().min(start + CONCURRENT_GROUP_COUNT)];
             let groups = expand_groups(reader, request, field_id, inner, hits).await?;
+            size_bytes += measure_lists(&groups);
+            request.source_filter.check_size(size_bytes)?;
             for (lists, list) in lists[start..].iter_mut().zip(groups) {
                 lists.push(list);
             }
         }
     }
-    let size_bytes = lists
-        .iter()
-        .flatten()
-        .map(InnerHitList::estimate_size_bytes)
-        .sum();
-    request.source_filter.check_size(size_bytes).map(|()| lists)
+    Ok(lists)
 }
 
 /// Returns a query that scores the clauses of `requests` and of their children.
@@ -151,7 +153,10 @@ async fn expand_groups(
         .into_iter();
     let lookup = TermLookup::Documents {
         rows: list_rows(&rows),
-        source_filter: inner.source_filter.clone(),
+        source_filter: SourceFilter {
+            limit_bytes: request.source_filter.limit_bytes,
+            ..inner.source_filter.clone()
+        },
     };
     let mut documents = Vec::from_iter(
         reader

@@ -28,12 +28,8 @@ pub(super) fn parse_global(parser: &mut AggregationParser<'_, '_, '_>) -> Result
     if !parser.tree.ancestor_types.is_empty() {
         return Err(parser.definition.create_error("must be at the top level"));
     }
-    let query = parser
-        .tree
-        .queries
-        .alias_filter
-        .clone()
-        .unwrap_or(Query::MatchAll);
+    let filter = parser.tree.queries.alias_filter.as_ref();
+    let query = filter.map_or(Ok(Query::MatchAll), |filter| filter.copy_query())?;
     Ok((
         AggregationKind::Global(Global(query)),
         Box::new(SingleBucketFormat("global")),
