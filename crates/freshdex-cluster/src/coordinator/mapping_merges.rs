@@ -53,6 +53,9 @@ fn merge_definition(
     if cluster_version >= ClusterVersion::V5 && !matches!(change, CatalogChange::Rebuild { .. }) {
         merged.schema.raise_analysis_version(&definition.schema);
     }
+    if cluster_version >= ClusterVersion::V5 {
+        (merged.schema).pack_replacements(definition.schema.get_version());
+    }
     Ok((merged != *definition).then_some(merged))
 }
 

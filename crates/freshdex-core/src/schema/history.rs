@@ -84,6 +84,12 @@ impl Schema {
 
     /// Restores the fields, members and objects of `version`, which are all that applying an operation depends on.
     pub fn revert_to_version(&mut self, version: SchemaVersion) {
+        self.unpack_replacements(version);
+        self.revert_changes(version);
+    }
+
+    /// Like [`Self::revert_to_version`], but leaves empty what the replacements have packed.
+    pub(super) fn revert_changes(&mut self, version: SchemaVersion) {
         for change in self.changes.split_off(version as usize).into_iter().rev() {
             self.field_index
                 .truncate_entries(&mut self.fields, change.field_count);

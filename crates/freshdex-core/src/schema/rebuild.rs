@@ -4,11 +4,14 @@
 //! feeds the pending fields, and each shard visits its other rows. The second gives the pending fields their names and
 //! *retires* the fields that they replace. A failed rebuild retires its pending fields instead. See `journal/rebuild.md`.
 
+mod packing;
+
 use std::collections::BTreeMap;
 
 use freshdex_analysis::AnalysisSettings;
 use serde::{Deserialize, Serialize};
 
+pub use self::packing::PackedParts;
 use super::history::SchemaVersion;
 use super::{Field, FieldId, FieldInput, MemberId, Schema};
 use crate::Timestamp;
@@ -47,6 +50,8 @@ pub struct Replacement {
     pub pending_mapping: Option<Box<PendingMapping>>,
     /// Set if the version has completed a rebuild.
     pub analysis: Option<AnalysisSettings>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packed_parts: Option<PackedParts>,
 }
 
 /// The last rebuild of an index.
@@ -195,13 +200,13 @@ impl Schema {
     }
 
     /// Returns the schema as it was before each version with a [`Replacement`], oldest first. Between two of them, it has
-    /// only grown.
+    /// only grown. Their analysis settings may be missing.
     pub fn list_replaced_schemas(&self) -> Vec<Self> {
         let mut schemas = Vec::<Self>::new();
         for (version, change) in self.changes.iter().enumerate().rev() {
             if change.replacement.is_some() {
                 let mut schema = schemas.last().unwrap_or(self).clone();
-                schema.revert_to_version(version as SchemaVersion);
+                schema.revert_changes(version as SchemaVersion);
                 schemas.push(schema);
             }
         }

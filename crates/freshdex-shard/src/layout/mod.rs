@@ -255,6 +255,7 @@ impl Layout {
             layout.add_versions(schema, first_version, &mut counters);
             first_version = schema.changes.len() + 1;
         }
+        layout.assign_analyzers(schema);
         layout.connect_members(schema);
         layout.assign_stages(schema);
         layout.max_small_source_bytes = layout.bound_small_source(schema);
@@ -423,14 +424,26 @@ impl Layout {
         self.families.len() - 1
     }
 
+    /// Nothing is indexed in a retired field, so its analyzer is not compiled.
+    fn assign_analyzers(&mut self, schema: &Schema) {
+        for (field, field_layout) in schema.fields.iter().zip(&self.fields) {
+            if let FieldTarget::Text { index } = field_layout.target
+                && field.get_stage() != FieldStage::Retired
+            {
+                let indexing = schema.get_text_indexing(field);
+                self.families[index].kind = FamilyKind::TextIndex { indexing };
+            }
+        }
+    }
+
     fn add_field(&mut self, schema: &Schema, field_id: FieldId, members: Vec<MemberId>) {
         let field = schema.get_field(field_id);
         let target = match field.kind {
-            FieldKind::Text { .. } if field.is_indexed => FieldTarget::Text {
+            FieldKind::Text { analyzer } if field.is_indexed => FieldTarget::Text {
                 index: self.add_family(
                     format!("text-index-{field_id}"),
                     FamilyKind::TextIndex {
-                        indexing: schema.get_text_indexing(field),
+                        indexing: analyzer.into(),
                     },
                 ),
             },
