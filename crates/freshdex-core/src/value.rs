@@ -8,6 +8,7 @@ pub mod completion;
 mod input_tree;
 pub mod nested;
 mod options;
+mod path_values;
 mod pending;
 
 use std::borrow::Cow;
@@ -321,6 +322,8 @@ fn visit_fitting_values(
         },
     };
     extractor.extract_member(&root)?;
+    let paths = inputs.iter().map(|input| &input.path[..]);
+    let path_values = path_values::PathValues::collect_values(&root, paths);
     for (input_index, input) in inputs.iter().enumerate() {
         let mut sink =
             |field_id, value: FieldValue<'_>| sink(field_id, input_index, value.into_owned());
@@ -337,7 +340,7 @@ fn visit_fitting_values(
             }
             continue;
         }
-        visit_leaves(&root, &input.path, field.kind, &mut |leaf| {
+        path_values.visit_leaves(&input.path, field.kind, &mut |leaf| {
             let depth = input.path.len();
             let sink = &mut ValueSink {
                 budget,

@@ -4,10 +4,8 @@
 //! `geo_point`, so they take their values separately.
 
 use super::input_tree::InputTree;
-use super::{
-    FieldValue, ValueSink, extract_json_values, extract_member_values, visit_leaves,
-    write_source_json,
-};
+use super::path_values::PathValues;
+use super::{FieldValue, ValueSink, extract_json_values, extract_member_values, write_source_json};
 use crate::json::{JsonValue, decode_text, write_string};
 use crate::operation::{SemanticsVersion, SourceValue};
 use crate::schema::{FieldInput, Member, MemberId};
@@ -128,9 +126,12 @@ pub fn list_value_errors(
     let root = JsonValue::parse_text(decode_text(&json)?)?;
     let semantics = SemanticsVersion::V4;
     let mut budget = ValueBudget::new(semantics);
-    for input in inputs.iter().filter(|input| is_selected(input)) {
+    let inputs = inputs.iter().filter(|input| is_selected(input));
+    let path_values =
+        PathValues::collect_values(&root, inputs.clone().map(|input| &input.path[..]));
+    for input in inputs {
         let kind = schema.get_field(input.field_id).kind;
-        visit_leaves(&root, &input.path, kind, &mut |leaf| {
+        path_values.visit_leaves(&input.path, kind, &mut |leaf| {
             let sink = &mut ValueSink {
                 budget: &mut budget,
                 push_value: &mut |_, _| {},
