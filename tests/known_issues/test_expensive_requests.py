@@ -6,7 +6,6 @@ import signal
 import socket
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from unittest import mock
@@ -17,7 +16,6 @@ from servers import Connection, Json, Request, run_freshdex
 
 SEARCH_COUNT = 400
 ROUND_COUNT = 5
-MAX_WRITE_SECONDS = 0.2
 
 
 class ExpensiveRequestsTest(unittest.TestCase):
@@ -68,24 +66,3 @@ class ExpensiveRequestsTest(unittest.TestCase):
         get = b"GET /shop/_doc/1 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
         shares = [self.measure_get_share([search] * SEARCH_COUNT + [get]) for _ in range(ROUND_COUNT)]
         check_promise([share for share in shares if share > 0.5], [])
-
-    @expect_failure
-    def test_scripts_that_feed_a_backtracking_pattern_delay_no_other_write(self) -> None:
-        analysis = {
-            "filter": {"slow": {"type": "pattern_replace", "pattern": "(a+)+$"}},
-            "analyzer": {"slow": {"tokenizer": "keyword", "filter": ["slow"]}},
-        }
-        properties = {"title": {"type": "text", "analyzer": "slow"}, "note": {"type": "keyword"}}
-        definition = {"settings": {"number_of_shards": 1, "analysis": analysis}, "mappings": {"properties": properties}}
-        self.send_request("PUT", "/shop", definition)
-        self.send_request("PUT", "/shop/_doc/slow", {"note": "a" * 4000 + "!"})
-        update = [{"update": {"_id": "slow"}}, {"script": "ctx._source.title = ctx._source.note"}]
-        latencies = []
-        with ThreadPoolExecutor(1) as pool, closing(Connection(self.node.url)) as connection:
-            bulk = pool.submit(self.send_request, "POST", "/shop/_bulk", update * 60)
-            while not bulk.done():
-                start_time = time.monotonic()
-                connection.send_request(Request("PUT", "/shop/_doc/other", {"note": "a"}))
-                latencies.append(time.monotonic() - start_time)
-            self.assertIn("work units", str(bulk.result()["items"][0]))
-        check_promise([latency for latency in latencies if latency > MAX_WRITE_SECONDS], [])

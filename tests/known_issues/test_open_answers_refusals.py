@@ -28,14 +28,3 @@ class RefusalTest(SharedNodeTestCase):
             script = {"source": f"ctx._source.{name} = params.value", "params": {"value": value}}
             status = self.node.send_request("POST", "/shop/_update_by_query", {"script": script}).status
             check_promise((status, self.require_success("GET", "/shop/_source/0")[name]), (200, value))
-
-    @expect_failure
-    def test_bulk_is_atomic_when_it_overloads_a_shard(self) -> None:
-        """A client that has lost the response must find all valid updates of its bulk, or none."""
-        text = {"type": "text", "copy_to": "all"}
-        row = {"title": "", "description": "lamp " * 100_000}
-        self.create_index("shop", {"title": text, "description": text, "all": "text"}, [row])
-        # Each script indexes the description again, and a shard refuses more of such work after 128 MiB.
-        update, update_count = [{"update": {"_id": "0"}}, {"script": "ctx._source.title += 's'"}], 1000
-        self.node.send_request("POST", "/shop/_bulk", update * update_count)
-        check_promise(len(self.require_success("GET", "/shop/_source/0")["title"]) in (0, update_count), True)

@@ -10,7 +10,6 @@ from cluster_harness import (
     SetupError,
     format_current_time,
     load_concurrent_tests,
-    require_result,
 )
 from expected_failure import check_promise, expect_failure
 from test_open_backups import offset_wall_clock
@@ -92,13 +91,10 @@ class FullCacheTest(ClusterTest):
         for first_id in range(0, 1000, 40):
             cluster.write_rows("shop", range(first_id, first_id + 40), blob_bytes=50_000)
         cluster.fetch_json("POST", "/shop/_flush")
-        require_result(lambda: send_bulk(cluster, range(1000, 1000 + row_count)), "an acknowledged bulk")
-        # A single owner finds within about 5 s that it cannot free space.
-        time.sleep(20)
+        check_promise(send_bulk(cluster, range(1000, 1000 + row_count)), False)
         for row_id in range(30):
             check_promise(cluster.send_request("DELETE", f"/shop/_doc/{row_id}").status, 200)
             time.sleep(1)
 
-    @expect_failure
     def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space_of_owner_and_standby(self) -> None:
         self.check_deletes_after_bulk(2, 700)

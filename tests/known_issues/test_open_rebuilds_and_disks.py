@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from functools import partial
 
 from cluster_harness import (
     SETUP_TIMEOUT_SECONDS,
@@ -39,6 +40,13 @@ def send_bulk(cluster: Cluster, row_ids: range) -> bool:
     return response.status == 200 and not response.body["errors"]
 
 
+def fill_cache(cluster: Cluster, row_ids: range) -> None:
+    """Writes rows until they are refused. Their bulks are too small for a reservation, so they fill the cache."""
+    for start in range(0, len(row_ids), 40):
+        if not poll_result(partial(send_bulk, cluster, row_ids[start : start + 40]), 3):
+            return
+
+
 def get_visited_count(cluster: Cluster) -> int:
     return int(cluster.fetch_json("GET", TASK_PATH)["task"]["status"].get("visited", 0))
 
@@ -67,7 +75,6 @@ class RebuildTest(ClusterTest):
         start_rebuild(cluster, {"properties": {"title": {"type": "text", "analyzer": "whitespace"}}})
         return cluster
 
-    @expect_failure
     def test_repeated_parameter_of_a_rebuilt_field_keeps_its_later_value(self) -> None:
         cluster, title = self.start_cluster(), "a desk lamp of brass"
         cluster.create_index("shop", 1, create_mappings(10))
@@ -97,8 +104,9 @@ class RebuildTest(ClusterTest):
         require_result(has_switched, "the new mapping")
         for first_id, row_count in (ROW_COUNT, 80), (2 * ROW_COUNT, 320):
             cluster.fetch_json("POST", "/shop/_flush")
-            cluster.write_rows("shop", range(first_id, first_id + row_count), blob_bytes=50_000)
+            fill_cache(cluster, range(first_id, first_id + row_count))
         cluster.fetch_json("POST", "/shop/_flush")
+        cluster.wait_for_reason("writes are refused")
         if cluster.fetch_json("GET", TASK_PATH)["completed"]:
             raise SetupError("expected a running task while merges are paused")
         cluster.fetch_json("POST", "/_freshdex/merges/resume")
@@ -109,7 +117,7 @@ class RebuildTest(ClusterTest):
         """The rows take 22 MiB of the cache, the further rows 6 MiB, and the pending field at least 7 MiB."""
         cluster = self.start_text_rebuild(8000)
         poll_result(lambda: get_visited_count(cluster) >= 3000, SETUP_TIMEOUT_SECONDS, 0.02)
-        cluster.write_rows("shop", range(8000, 8260), blob_bytes=50_000)
+        fill_cache(cluster, range(8000, 8260))
         cluster.wait_for_reason("no dead bytes")
         task_number = cluster.fetch_json("GET", TASK_PATH)["task"]["id"]
         cluster.fetch_json("POST", f"/_tasks/rebuild:{task_number}/_cancel")
@@ -135,7 +143,6 @@ class FullCacheTest(ClusterTest):
             poll_result(cluster.get_reasons, 15)
         return cluster
 
-    @expect_failure
     @repeat_test
     def test_bulk_that_exceeds_the_free_space_blocks_no_later_write(self) -> None:
         check_writes_resume(self.send_oversized_bulk())

@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use crate::error::Result;
 use crate::term::{PREFIX_BYTES, Word, encode_term};
-use crate::work::{TOKEN_WORK, WorkBudget};
+use crate::work::{MAX_WORK, TOKEN_WORK, WorkBudget};
+
+/// A longer stream gets the capacity for its whole budget at once.
+const MAX_DOUBLED_TOKEN_COUNT: usize = 1 << 19;
 
 /// A token's `type` in the response of `_analyze`.
 #[derive(Clone, Copy, Debug, PartialEq, strum::IntoStaticStr)]
@@ -168,8 +171,20 @@ impl TokenStream {
 
     #[inline]
     pub(crate) fn push_token(&mut self, token: Token) -> Result<()> {
+        if self.tokens.len() == self.tokens.capacity()
+            && self.tokens.len() >= MAX_DOUBLED_TOKEN_COUNT
+        {
+            self.reserve_remaining_tokens();
+        }
         self.tokens.push(token);
         (self.budget).charge_work(TOKEN_WORK + token.get_text_range().len())
+    }
+
+    /// Only the pages that tokens reach take memory, whereas each doubling would leave its old buffer behind.
+    #[cold]
+    fn reserve_remaining_tokens(&mut self) {
+        let remaining_work = self.budget.limit.saturating_sub(self.budget.used);
+        (self.tokens).reserve_exact(remaining_work.min(MAX_WORK) as usize / TOKEN_WORK + 1);
     }
 
     /// Appends `token` with another `text`.

@@ -8,6 +8,7 @@ use http::StatusCode;
 
 use crate::response::{JsonBuffer, Response};
 
+const WRITE_CAPACITY_TYPE: &str = "write_capacity_exception";
 const UNMAPPED_FIELD_TYPE: &str = "unmapped_field_exception";
 const OUTDATED_DEFINITION_TYPE: &str = "outdated_definition_exception";
 
@@ -109,6 +110,11 @@ impl ApiError {
     /// Returns whether a repetition of the request would fail too.
     pub(crate) fn is_permanent(&self) -> bool {
         self.status.is_client_error() && self.status != StatusCode::TOO_MANY_REQUESTS
+    }
+
+    /// Returns whether a write was refused for its cost, so that one with fewer operations may succeed.
+    pub(crate) fn exceeds_write_capacity(&self) -> bool {
+        self.error_type == WRITE_CAPACITY_TYPE
     }
 
     /// Returns whether this is an [`ErrorKind::UnmappedField`].
@@ -214,6 +220,8 @@ impl From<Error> for ApiError {
                 StatusCode::TOO_MANY_REQUESTS,
                 "rejected_execution_exception",
             ),
+            ErrorKind::WriteTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, WRITE_CAPACITY_TYPE),
+            ErrorKind::InsufficientCapacity => (StatusCode::TOO_MANY_REQUESTS, WRITE_CAPACITY_TYPE),
             ErrorKind::TableLost => (
                 StatusCode::SERVICE_UNAVAILABLE,
                 "no_shard_available_action_exception",

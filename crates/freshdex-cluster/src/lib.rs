@@ -34,7 +34,7 @@ mod node;
 
 pub use catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 pub use config::NodeConfig;
-pub use flow::heap_pressure::SHORT_MEMORY_FRACTION;
+pub use flow::heap_pressure::{SHORT_MEMORY_FRACTION, take_requested_heap_bytes};
 pub use freshdex_shard::is_any_region_paged;
 pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
 pub use node::{Node, NodeResources, describe_message, get_message_type};

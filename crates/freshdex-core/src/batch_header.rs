@@ -1,10 +1,9 @@
 //! The part of an index's definition that is logged with a batch, because it decides how the batch is applied.
 //!
 //! Encoding, before the first operation: `0xFE` and the output limit, if there is one; then `0xFF` and the other members,
-//! unless they have their defaults. Both are in postcard.
+//! unless they have their defaults; then `0xFD` and the [`BulkRange`]s as a byte string, if there are any. All are in postcard.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::IndexDefinition;
@@ -14,6 +13,17 @@ use crate::schema::history::SchemaVersion;
 /// No operation starts with these bytes.
 const MARKER: u8 = 0xFF;
 const OUTPUT_LIMIT_MARKER: u8 = 0xFE;
+const BULK_RANGES_MARKER: u8 = 0xFD;
+
+/// The operations of a batch that belong to one request, which the shard applies or skips only for reasons of their own.
+/// It is logged from cluster version 5 on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BulkRange {
+    pub first_index: u32,
+    pub operation_count: u32,
+    /// The output that the request was admitted with on this shard.
+    pub forecast_output_kib: u32,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BatchHeader {
@@ -38,13 +48,37 @@ impl BatchHeader {
     /// Returns the header and the operations of `batch`. A malformed header is left to fail as an operation.
     #[inline]
     pub fn split_batch(batch: &[u8]) -> (Self, &[u8]) {
+        let (header, _, operations) = Self::split_sections(batch);
+        (header, operations)
+    }
+
+    /// Returns the ranges of `batch`, in ascending order.
+    pub fn decode_bulk_ranges(batch: &[u8]) -> Vec<BulkRange> {
+        let encoded = Self::split_sections(batch).1;
+        (encoded.and_then(|encoded| postcard::from_bytes(encoded).ok())).unwrap_or_default()
+    }
+
+    /// Returns what must be the first of the lists of [`Self::encode_batch`].
+    pub fn encode_bulk_ranges(ranges: &[BulkRange]) -> Bytes {
+        let mut section = Vec::new();
+        if !ranges.is_empty() {
+            let encoded = postcard::to_io(ranges, Vec::new()).expect("a range has only integers");
+            append_section(&mut section, BULK_RANGES_MARKER, encoded);
+        }
+        section.into()
+    }
+
+    /// Returns the header, the encoded ranges and the operations.
+    #[inline]
+    fn split_sections(batch: &[u8]) -> (Self, Option<&[u8]>, &[u8]) {
         let (output_limit_mib, batch) = split_section(batch, OUTPUT_LIMIT_MARKER);
-        let (header, operations) = split_section::<Self>(batch, MARKER);
+        let (header, batch) = split_section::<Self>(batch, MARKER);
+        let (ranges, operations) = split_section(batch, BULK_RANGES_MARKER);
         let header = Self {
             output_limit_mib,
             ..header.unwrap_or_default()
         };
-        (header, operations)
+        (header, ranges, operations)
     }
 
     /// Returns the batch with this header and the concatenated `operation_lists`.
@@ -68,7 +102,7 @@ impl BatchHeader {
 
 /// Returns the value after `marker` and the remainder, if `encoded` starts with them.
 #[inline]
-fn split_section<T: DeserializeOwned>(encoded: &[u8], marker: u8) -> (Option<T>, &[u8]) {
+fn split_section<'a, T: Deserialize<'a>>(encoded: &'a [u8], marker: u8) -> (Option<T>, &'a [u8]) {
     let section = encoded.strip_prefix(&[marker]);
     match section.and_then(|section| postcard::take_from_bytes(section).ok()) {
         Some((value, remainder)) => (Some(value), remainder),

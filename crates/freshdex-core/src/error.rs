@@ -54,6 +54,10 @@ pub enum ErrorKind {
     SnapshotNotFound,
     /// The repository has a snapshot of that name. Nothing changed.
     SnapshotAlreadyExists,
+    /// A write costs more than a node ever admits at once. It is never applied; send its operations in several requests.
+    WriteTooLarge,
+    /// A node has lacked the memory or disk space for a write. It is never applied; retry with backoff or in several requests.
+    InsufficientCapacity,
 }
 
 /// A failed request.
@@ -110,6 +114,7 @@ impl Error {
             ErrorKind::Unavailable
             | ErrorKind::TableLost
             | ErrorKind::Overloaded
+            | ErrorKind::InsufficientCapacity
             | ErrorKind::OutdatedDefinition
             | ErrorKind::DeadlineExceeded
             | ErrorKind::OutcomeUnknown => ErrorKind::OutcomeUnknown,

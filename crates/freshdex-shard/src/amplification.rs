@@ -7,8 +7,8 @@
 //! The *excess* bounds the time of rereading and rewriting rows. The *output* bounds the memory: it counts everything that
 //! an operation adds to the memtables and the directory, whichever feature has produced it.
 //!
-//! A refusal leaves its bulk incomplete. So at either limit, an operation that needs no large row is still applied, and
-//! is charged to a small *reserve*. One within its allowance takes nothing from that, so other clients' cheap bulks stay whole.
+//! A refusal would leave its bulk incomplete, so the operations of an admitted bulk are *exempt* (`write/bulk_limits.rs`). At
+//! either limit, any other operation that needs no large row is still applied, and is charged to a small *reserve*.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -32,6 +32,15 @@ pub struct Amplification {
     used_reserve_bytes: AtomicU64,
     /// Whether the current operation is charged to the reserve, and so exempt from the limits.
     uses_reserve: AtomicBool,
+    is_exempt: AtomicBool,
+    /// Everything that [`Self::record_patch`] has counted, without allowances. It only grows.
+    work_bytes: AtomicU64,
+}
+
+/// Returns the output that an operation of `logged_bytes` may have without counting toward a limit.
+#[inline]
+pub fn compute_output_allowance(logged_bytes: usize) -> u64 {
+    2 * FREE_FACTOR * logged_bytes as u64 + FREE_BYTES_PER_PATCH
 }
 
 impl Amplification {
@@ -42,7 +51,25 @@ impl Amplification {
 
     #[inline]
     pub fn exceeds_limit(&self) -> bool {
-        self.get_excess_bytes() >= MAX_EXCESS_BYTES && !self.uses_reserve.load(Ordering::Relaxed)
+        self.get_excess_bytes() >= MAX_EXCESS_BYTES
+            && !self.uses_reserve.load(Ordering::Relaxed)
+            && !self.is_exempt()
+    }
+
+    /// Returns whether the current operation counts toward the limits, but is never refused.
+    #[inline]
+    pub fn is_exempt(&self) -> bool {
+        self.is_exempt.load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn set_exemption(&self, is_exempt: bool) {
+        self.is_exempt.store(is_exempt, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub fn get_work_bytes(&self) -> u64 {
+        self.work_bytes.load(Ordering::Relaxed)
     }
 
     pub fn has_reserve(&self, output_limit_bytes: u64) -> bool {
@@ -65,9 +92,13 @@ impl Amplification {
         uses_reserve
     }
 
-    /// Once the limit is exceeded it stays so until the next freeze.
+    /// Once the limit is exceeded it stays so until the next freeze, unless cheap exempt operations follow.
     #[inline]
     pub fn record_patch(&self, encoded_bytes: usize, written_bytes: usize) {
+        (self.work_bytes).store(
+            self.get_work_bytes() + written_bytes as u64,
+            Ordering::Relaxed,
+        );
         let allowance_bytes = FREE_FACTOR * encoded_bytes as u64 + FREE_BYTES_PER_PATCH;
         if self.charge_reserve((written_bytes as u64).saturating_sub(allowance_bytes)) {
             return;
@@ -91,8 +122,7 @@ impl Amplification {
     /// the logged bytes, and with them the allowance.
     #[inline]
     pub fn record_output(&self, logged_bytes: usize, output_bytes: u64, limit_bytes: u64) {
-        let allowance_bytes = 2 * FREE_FACTOR * logged_bytes as u64 + FREE_BYTES_PER_PATCH;
-        let added_bytes = output_bytes.saturating_sub(allowance_bytes);
+        let added_bytes = output_bytes.saturating_sub(compute_output_allowance(logged_bytes));
         if added_bytes > 0 && !self.charge_reserve(added_bytes) {
             let total_bytes = self.output_bytes.load(Ordering::Relaxed) + added_bytes;
             self.output_bytes.store(total_bytes, Ordering::Relaxed);

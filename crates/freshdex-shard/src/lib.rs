@@ -67,4 +67,6 @@ pub use read::{
 pub use schema_cache::SchemaCache;
 pub use shard::{Shard, ShardStatistics};
 pub use stored::EntryPosition;
-pub use write::{BatchTime, DirectoryRebuild, MaintenanceStep, ShardWriter};
+pub use write::{
+    BatchTime, DirectoryRebuild, MaintenanceStep, ShardWriter, WriteCost, forecast_documents,
+};

@@ -46,6 +46,8 @@ pub struct Shard {
     tiers: Mutex<Tiers>,
     pub(crate) timeline: Arc<Mutex<Timeline>>,
     pub(crate) amplification: Amplification,
+    /// A copy of the writer's, for forecasts.
+    pub(crate) schema_point: Mutex<crate::manifest::SchemaPoint>,
     /// It is only kept current while a rebuild runs.
     pub rebuild_progress: Mutex<freshdex_core::schema::rebuild::RebuildProgress>,
     /// Once it has an error, the shard must be opened again from verified files.
@@ -64,6 +66,7 @@ impl Shard {
             text_removals: TextRemovals::default(),
             timeline,
             corruption: tiers.table.corruption.clone(),
+            schema_point: Mutex::new(tiers.table.manifest.flushed.schema),
             tiers: Mutex::new(tiers),
             amplification: Amplification::default(),
             rebuild_progress: Mutex::default(),

@@ -1,14 +1,11 @@
-# With a standby, an oversized bulk makes the owner change every 3 s, and deletes get 429
+# With a standby, an oversized bulk made the owner change every 3 s, and deletes got 429
 
-**Open.** Found by the tester of the last fixes. It breaks STORE-13 as docs/operations.md states it: deletes pass once the owner cannot free space. The [fix of 46f2afc4](large-bulk-exceeds-cache-forever.md) was tested on one node.
-**0.3.0** changes the owner just as often, but accepts every delete and write meanwhile.
+**Found by** the tester of the last fixes, on two and three nodes with caches of 40 MiB. It was a regression: 0.3.0 changes the owner just as often, but accepts writes meanwhile.
 
-**Symptom.** Two or three nodes have caches of 40 MiB, and a shard with a standby has 24 MiB of rows. After a bulk of 35 MB, owner and standby swap about every 3 s for all 75 s of the observation.
-Deletes pass only briefly after some swaps, and on three nodes none passed for 28 s. Health is often green meanwhile, and at the end named only `cache_failed` nodes, without the advice to delete rows. No row was lost.
+**Cause.** The flush wrote until the disk failed. That error made the owner unhealthy, and the next owner failed alike. None lasted the 5 s after which it accepts deletes.
 
-**Cause**, read from the code. The failing flush sets `has_cache_failure` only on the owner. So that node is an unhealthy minority and loses the shard, and the next owner's flush fails alike.
-Deletes need `has_permanent_disk_shortage`, which `wait_for_exhaustion` sets only after about 5 s as owner. No owner lasts that long, so the recovery in memory cannot start either.
+**Fix.** Such a bulk is [refused](large-bulk-exceeds-cache-forever.md). A flush that does not fit for another reason stops 1.25 MiB before the disk is full, so only the rule for blocked owners moves its shard.
 
-**Possible fix.** Do not count a flush that exceeds the free space as a cache failure, so that only the rule for blocked owners moves the shard, with its back-off.
+**Tests.** `deletes_succeed_while_a_flush_exceeds_the_free_space_of_owner_and_standby` in the simulation, and `test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space_of_owner_and_standby`.
 
-**Test.** `test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space_of_owner_and_standby`. It passes on one node, and on two with a bulk that fits.
+**Cost.** If another program leaves a node some space, but too little for a flush, its shards move after 5 s as blocked ones, and no longer at the first error.

@@ -4,10 +4,9 @@
 
 **Cause.** Admission depended only on what had been applied, so any headroom admitted a request of any size. In 0.3.0, deletes still passed.
 
-**Fix.** From cluster version 5 on, an owner that cannot free space accepts deletes even if its flushes do not fit. The recovery in memory then frees their rows.
+**Fix.** From cluster version 5 on, a write of 2 MiB or more [reserves](overloaded-shard-tears-bulk.md) its size and its forecast output on its owners' disks, and leaves half of the merge reserve. Otherwise it gets 429.
+If flushes do not fit anyway, an owner that cannot free space accepts deletes, and the recovery in memory then frees their rows.
 
-**Cost.** These deletes stay in memory and in the log until a flush fits.
+**Cost.** A bulk counts with its uncompressed size. Deletes on a full cache stay in memory and in the log until a flush fits.
 
-**Open.** The bulk is still accepted, because a gateway does not know an owner's free space. Other writes get 429 until rows are deleted or space is added.
-
-**Test.** `test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space` in `tests/known_issues/test_open_rebuilds_and_disks.py`. `test_bulk_that_exceeds_the_free_space_blocks_no_later_write` is the expected failure.
+**Tests.** `bulk_above_the_free_space_is_refused_and_blocks_no_later_write` in the simulation, and `test_bulk_that_exceeds_the_free_space_blocks_no_later_write`.

@@ -14,8 +14,8 @@ allowance of scripts leaves the next feature unbounded.
 
 **Earlier batches** have no limit. A store that 0.3.0 had left in this loop on 1 GiB, with 2,000 items, opened with 4 GiB at a peak of 2,195 MiB, had every item, and then ran on 1 GiB again.
 
-**Tests.** `output_limit` in freshdex-shard, and `bulk_with_more_output_than_memory_is_applied_in_parts`. The reproduction gets 404 items applied and 4,596 refused, without a kill.
+That limit left bulks partial, was per index, and followed the gateway's memory. It now applies to single writes, and a bulk is [admitted as a whole](overloaded-shard-tears-bulk.md) by each node that will apply it.
 
-**Cost.** Such a bulk must be repeated. Each batch has 2-3 more bytes per shard, and a batch of one request is copied once more.
+**Tests.** `output_limit` in freshdex-shard, `bulk_with_more_output_than_memory_is_refused_and_its_parts_are_applied`, `test_appending_scripts_of_many_indexes_fit_memory` and `test_scripts_through_a_larger_node_fit_memory`.
 
-**Open.** The limit is per index, and follows the gateway's memory. Scripts that arrive for several indexes at once, or through a far larger node, can still exceed a node's memory.
+**Cost.** Such a bulk gets 413. Each batch has 2-3 more bytes per shard, and a batch of one request is copied once more.

@@ -4,14 +4,12 @@
 
 **Cause.** A shard tests its limit and its reserve before an operation, so it exceeds each by one operation, here 100 MB against a limit of 16 MiB. Nothing bounded the sum over a node's shards, nor that of the limit's minimum.
 
-**Fix.** The gateway measures each operation, and logs only those whose worst case on each node fits 1.25 times the budget (`gateway/expansion_limit.rs`). The others get 429, as from a shard. The log's format is unchanged.
+**Fix.** The bulk's postings are [forecast and reserved](overloaded-shard-tears-bulk.md) as a sum per node. That includes what scripts and patches take from stored rows, and a single document.
 
-**Failed attempt.** The first version added that margin to a budget of 40% of the free memory, and exceeded a node of 512 MiB. The budget is now 32% of it.
+**Failed attempts.** The first version logged only the operations that fit, which left the bulk partial. With a budget of 40% of the free memory, it also exceeded a node of 512 MiB.
+The analysis of one document of 240 KB took 390 MiB even when it was refused, because each doubling of its tokens left a buffer behind. A long stream now gets its final capacity at once.
+The validation and the forecast then still left one buffer each, so the allocator returns a freed block of 64 MiB to the kernel at once.
 
-**Rejected.** A refusal of the whole bulk would also refuse every repetition.
+**Tests.** `test_bulk_of_ngrams_fits_memory_with_many_shards`, `test_scripts_into_ngrams_fit_memory_with_many_shards` and `test_ngrams_of_one_document_fit_memory`.
 
-**Tests.** `test_bulk_of_ngrams_fits_memory_with_many_shards`, and the unit tests of `expansion_limit`. The reproduction gets 6 items applied and 94 refused, without a kill.
-
-**Cost.** The gateway analyzes a large bulk up to 1,074 million work units or twice the budget, instead of up to one window. Items beyond that get 429.
-
-**Open.** The gateway cannot measure what a script or a patch takes from a stored row, so that can still exceed the limit once per shard. One document is always admitted, and its postings can exceed a node of 512 MiB.
+**Cost.** A bulk or a document whose postings exceed a quarter of a node's memory gets 413.

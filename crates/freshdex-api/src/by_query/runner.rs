@@ -279,7 +279,9 @@ impl Runner<'_> {
     ) -> Result<Duration, ApiError> {
         sleep(delay).await;
         let start_time = Instant::now();
+        let mut max_edit_count = edits.len();
         while !self.task.cancellation.is_cancelled() {
+            let edit_count = edits.len().min(max_edit_count);
             let outcomes = match self.membership.has_left_cluster().await {
                 Ok(true) => {
                     let reason =
@@ -291,11 +293,15 @@ impl Runner<'_> {
                     Error::unavailable("the coordinator has not confirmed this node's membership")
                         .into(),
                 ),
-                Ok(false) => self.commit_edits(&edits).await,
+                Ok(false) => self.commit_edits(&edits[..edit_count]).await,
                 Err(error) => Err(error.into()),
             };
             let error = match outcomes {
                 Ok(outcomes) => self.record_outcomes(&mut edits, outcomes),
+                Err(error) if error.exceeds_write_capacity() && edit_count > 1 => {
+                    max_edit_count = edit_count / 2;
+                    continue;
+                }
                 Err(error) => Some(error),
             };
             let error = match error {

@@ -155,8 +155,13 @@ async fn parse_bulk(
         let is_short_step = indexes.is_empty() && body.starts_with(b"{");
         let size_bytes = match is_short_step {
             true => 0,
-            // The cost of a script is not known in advance.
-            false if bulk.has_stored_rows() => usize::MAX,
+            // The cost of a script or an analyzer is not known in advance.
+            false
+                if bulk.has_stored_rows()
+                    || bulk.batches.iter().any(Batch::has_custom_analysis) =>
+            {
+                usize::MAX
+            }
             false => body.len(),
         };
         let step_body = body.clone();
@@ -250,7 +255,11 @@ pub async fn write_document(
             api.service.check_write_admission(index, body_bytes)?;
         }
         let mut batch = Batch::new(create_target(api, name, &index), body_bytes, 1);
-        let cost_bytes = stored_rows.as_ref().map_or(body_bytes, |_| usize::MAX);
+        let cost_bytes =
+            match stored_rows.is_some() || (body_bytes > 0 && batch.has_custom_analysis()) {
+                true => usize::MAX,
+                false => body_bytes,
+            };
         batch.new_fields.use_stored_rows(stored_rows);
         batch.use_decisions(decisions);
         batch.new_fields.ignores_prediction = ignores_prediction;

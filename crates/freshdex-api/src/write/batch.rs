@@ -130,6 +130,12 @@ impl Batch {
         }
     }
 
+    /// Returns whether the validation of a text can run an analyzer whose time does not follow the text's length.
+    pub fn has_custom_analysis(&self) -> bool {
+        matches!(&self.target, Target::Index(definition, _)
+            if !definition.schema.settings.analysis.is_empty() || definition.schema.pending_mapping.is_some())
+    }
+
     /// `decisions` are from the previous parse of the same request.
     pub fn use_decisions(&mut self, mut decisions: ItemDecisions) {
         if let Target::Index(definition, _) = &self.target {

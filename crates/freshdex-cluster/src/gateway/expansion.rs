@@ -1,15 +1,11 @@
-//! Keeps what writes produce in apply within the nodes' memory.
+//! The output limit of a batch, and the pacing of writes into n-grams below cluster version 5.
 //!
 //! An analyzer with n-grams can turn one byte into a thousand. The write window and the size of a batch bound a memtable
-//! only if they count those, so the gateway runs such analyzers itself. Other writes pay only for a scan of their members.
-//!
-//! That weight only paces writes. The bound is the output limit of each batch, which the shards enforce on any feature,
-//! together with the [limit on their sum](super::expansion_limit).
+//! only if they count those, so the gateway runs such analyzers itself. From version 5 on, [`super::admission`] does that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use freshdex_analysis::{WORK_PER_TEXT_BYTE, check_request_work, measure_work};
-use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::{
     MemberName, Operation, OperationDecoder, SemanticsVersion, SourceValue,
 };
@@ -21,14 +17,12 @@ use freshdex_runtime::Pool;
 use tokio::sync::SemaphorePermit;
 
 use super::Gateway;
-use super::expansion_limit::{
-    MARGIN_DIVISOR, MeasuredOperation, OutputLimits, truncate_operations,
-};
 use super::inbox::EXPANSION_PERMIT_COUNT;
 use crate::NodeConfig;
 use crate::catalog::IndexState;
 use crate::flow::write_window::MAX_BYTES_IN_FLIGHT;
 use crate::replica::ReplicaHost;
+use crate::replica::write_capacity::compute_output_capacity;
 
 /// Every shard can rewrite a document of the maximum size between two freezes.
 const MIN_OUTPUT_LIMIT_MIB: u64 = 8;
@@ -37,18 +31,9 @@ const MAX_OUTPUT_LIMIT_MIB: u64 = 2048;
 /// A unit of work produces up to two bytes of postings, and a full window may produce half of the output limit.
 const OUTPUT_LIMIT_BYTES_PER_WINDOW_WORK: u64 = 4;
 
-/// A request's work is measured up to this multiple of the output budget, or up to the limit of `check_request_work` if that is higher.
-const MAX_WORK_PER_BUDGET_BYTE: u64 = 2;
-
-/// With the growth of its tables and its flush, a memtable takes up to this multiple of its output.
-const PEAK_BYTES_PER_OUTPUT_BYTE: f64 = 2.5;
-
 /// Returns the output that the writes to one index may cause on a node. This node's memory stands for that of the others.
 pub(super) fn compute_output_budget(config: &NodeConfig, replicas: &ReplicaHost) -> u64 {
-    let free_bytes = (config.max_heap_bytes).saturating_sub(replicas.get_heap_bytes());
-    let output_bytes = (free_bytes as f64 / PEAK_BYTES_PER_OUTPUT_BYTE) as u64;
-    let margin_bytes = output_bytes / (MARGIN_DIVISOR + 1);
-    (config.max_unflushed_bytes).min(output_bytes - margin_bytes)
+    compute_output_capacity(config, replicas.get_heap_bytes())
 }
 
 /// Divides `budget_bytes` among the replicas of `index` on the node that has the most.
@@ -62,7 +47,7 @@ pub(super) fn compute_output_limit_mib(budget_bytes: u64, index: &IndexState) ->
 }
 
 impl Gateway {
-    fn get_max_window_bytes(&self) -> f64 {
+    pub(super) fn get_max_window_bytes(&self) -> f64 {
         f64::from(MAX_BYTES_IN_FLIGHT) * self.config.write_capacity_factor
     }
 
@@ -86,65 +71,21 @@ impl Gateway {
         }
     }
 
-    fn compute_request_budget(&self) -> u64 {
-        compute_output_budget(&self.config, &self.replicas).max(MIN_OUTPUT_LIMIT_MIB << 20)
-    }
-
-    /// Removes the operations whose output may not fit into the memory that is free now.
-    pub(super) fn limit_expansion(
-        &self,
-        index: &Index,
-        operations: &mut [ShardOperations],
-        measured: &[MeasuredOperation],
-    ) {
-        let state = self.endpoint.state.load();
-        // The dispatcher refuses a request to a missing index.
-        if let Some(index) = state.indexes.get(&index.id) {
-            let budget_bytes = self.compute_request_budget();
-            let limits = OutputLimits {
-                budget_bytes,
-                shard_limit_bytes: u64::from(compute_output_limit_mib(budget_bytes, index)) << 20,
-            };
-            let list_nodes = |shard_id| {
-                let placement = index.shards.get(shard_id as usize);
-                Vec::from_iter(
-                    placement
-                        .into_iter()
-                        .flat_map(|shard| shard.list_replicas()),
-                )
-            };
-            truncate_operations(operations, measured, limits, list_nodes);
-        }
-    }
-
-    /// Returns the bytes that `operations` count for in addition to their size. From cluster version 5 on, it also returns
-    /// the argument of [`Self::limit_expansion`].
+    /// Returns the bytes that `operations` count for in addition to their size.
     pub(super) async fn weigh_expansion(
         &self,
         index: &Index,
         operations: &[ShardOperations],
-    ) -> Result<(usize, Option<Vec<MeasuredOperation>>)> {
+    ) -> Result<usize> {
         let (definition, operations) = (index.definition.clone(), operations.to_vec());
         let window_bytes = self.get_max_window_bytes();
-        let budget_bytes = self.compute_request_budget();
+        let budget_bytes =
+            compute_output_budget(&self.config, &self.replicas).max(MIN_OUTPUT_LIMIT_MIB << 20);
         let window_work = (window_bytes as u64 * WORK_PER_TEXT_BYTE)
             .min(budget_bytes / OUTPUT_LIMIT_BYTES_PER_WINDOW_WORK);
-        let has_output_limit =
-            self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V5;
-        let is_sufficient = move |work| {
-            check_request_work(work).is_err()
-                && (!has_output_limit || work / MAX_WORK_PER_BUDGET_BYTE > budget_bytes)
-        };
-        let measure = move || measure_operations(&definition.schema, &operations, is_sufficient);
-        let measured = self.runtime.run_job(Pool::Query, measure).await;
-        let mut work: u64 = measured.iter().map(|operation| operation.work).sum();
-        match has_output_limit {
-            // A request that fills the window is sent alone, and its further work does not matter.
-            true => work = work.min(window_work),
-            false => check_request_work(work)?,
-        }
-        let weight_bytes = (work as f64 / window_work as f64 * window_bytes) as usize;
-        Ok((weight_bytes, has_output_limit.then_some(measured)))
+        let measure = move || measure_operations(&definition.schema, &operations);
+        let work = self.runtime.run_job(Pool::Query, measure).await?;
+        Ok((work as f64 / window_work as f64 * window_bytes) as usize)
     }
 }
 
@@ -178,43 +119,17 @@ fn list_expanding_members<'a>(
     })
 }
 
-/// Takes one operation of each shard in turn, which approximates the request's order. Ends early once the sum `is_sufficient`.
-fn measure_operations(
-    schema: &Schema,
-    operations: &[ShardOperations],
-    is_sufficient: impl Fn(u64) -> bool,
-) -> Vec<MeasuredOperation> {
-    let decoders = operations
-        .iter()
-        .map(|shard| OperationDecoder::new(&shard.encoded));
-    let mut decoders = VecDeque::from_iter(decoders.enumerate());
-    let (mut measured, mut total_work) = (Vec::new(), 0);
-    while !is_sufficient(total_work)
-        && let Some((part_index, mut decoder)) = decoders.pop_front()
-    {
-        if let Some(Ok(operation)) = decoder.next() {
-            let work = sum_work(schema, operation, &is_sufficient);
-            total_work += work;
-            measured.push(MeasuredOperation {
-                part_index,
-                end_offset: operations[part_index].encoded.len()
-                    - decoder.get_remaining_bytes().len(),
-                work,
-            });
-            decoders.push_back((part_index, decoder));
-        }
-    }
-    measured
-}
-
-/// Ends early once the sum `is_sufficient`.
-fn sum_work(schema: &Schema, operation: Operation<'_>, is_sufficient: impl Fn(u64) -> bool) -> u64 {
+/// Returns the work of the expanding analyzers. Fails once it exceeds the limit of a request.
+fn measure_operations(schema: &Schema, operations: &[ShardOperations]) -> Result<u64> {
     let mut work = 0;
-    for (member_id, value) in list_expanding_members(schema, operation) {
+    let members = (operations.iter())
+        .flat_map(|shard| OperationDecoder::new(&shard.encoded).map_while(Result::ok))
+        .flat_map(|operation| list_expanding_members(schema, operation));
+    for (member_id, value) in members {
         let add_work = |field_id, value| {
             if let (Some(pipeline), FieldValue::String(text)) =
                 (schema.find_expanding_pipeline(field_id), value)
-                && !is_sufficient(work)
+                && check_request_work(work).is_ok()
             {
                 work += measure_work(|| pipeline.analyze_text(&text, |_| ())).1;
             }
@@ -227,9 +142,7 @@ fn sum_work(schema: &Schema, operation: Operation<'_>, is_sufficient: impl Fn(u6
             SemanticsVersion::CURRENT,
             add_work,
         );
-        if is_sufficient(work) {
-            break;
-        }
+        check_request_work(work)?;
     }
-    work
+    Ok(work)
 }

@@ -3,12 +3,13 @@
 //! A query chooses a view among the coordinator's publications, and reads every shard at the view's timestamp on a
 //! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
 
+mod admission;
 mod catalog_confirmation;
 pub(crate) mod commit_confirmation;
 mod definition;
 mod expansion;
-mod expansion_limit;
 mod export;
+mod forecast;
 pub(crate) mod forwarding;
 mod history;
 mod inbox;

@@ -25,8 +25,8 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestam
 use tokio::sync::oneshot;
 
 use super::Gateway;
+use super::admission::Admission;
 use super::expansion::has_expanding_text;
-use super::expansion_limit::append_refusals;
 use super::forwarding::ForwardedCall;
 use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{NodeId, ShardKey};
@@ -115,7 +115,7 @@ impl Gateway {
     pub(super) async fn submit_write(
         &self,
         index: &Index,
-        mut operations: Option<Vec<ShardOperations>>,
+        operations: Option<Vec<ShardOperations>>,
         mut origin: WriteOrigin,
     ) -> Result<WriteReply> {
         self.coordinator
@@ -128,18 +128,14 @@ impl Gateway {
                 .sum::<usize>();
         let mut credit = self.write_credits.create_credit(Some(index.id));
         let mut _expansion_permit = None;
-        let mut operation_counts = Vec::new();
-        if let Some(operations) = &mut operations {
+        if let Some(operations) = &operations {
             credit.reserve_bytes(size_bytes as u64)?;
-            if has_expanding_text(&index.definition.schema, operations) {
+            if self.get_cluster_version() < ClusterVersion::V5
+                && has_expanding_text(&index.definition.schema, operations)
+            {
                 let start_time = self.runtime.get_time();
-                let (expansion_bytes, measured) =
-                    Box::pin(self.weigh_expansion(index, operations)).await?;
+                let expansion_bytes = Box::pin(self.weigh_expansion(index, operations)).await?;
                 _expansion_permit = Box::pin(self.admit_expansion(expansion_bytes)).await?;
-                if let Some(measured) = measured {
-                    operation_counts.extend(operations.iter().map(|shard| shard.operation_count));
-                    self.limit_expansion(index, operations, &measured);
-                }
                 size_bytes += expansion_bytes;
                 origin.request_age += self.runtime.get_elapsed(start_time);
             }
@@ -147,20 +143,22 @@ impl Gateway {
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let round = self.commit_confirmation.request_round();
-        let request = WriteRequest {
+        let mut request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
             operations,
             staged_parts: BTreeMap::new(),
             restaging: None,
             size_bytes,
+            admission: Admission::default(),
             arrival_time,
             origin,
             reply,
         };
         let uploads = match self.needs_staging(&request) {
-            true => Some(Box::pin(self.stage_and_post_request(request)).await?),
+            true => Some(Box::pin(self.stage_and_post_request(index, request)).await?),
             false => {
+                self.admit_request(index, &mut request).await?;
                 self.write_inbox.post_write_request(request);
                 None
             }
@@ -175,14 +173,13 @@ impl Gateway {
             let attempt_duration = self.runtime.get_elapsed(arrival_time);
             Box::pin(self.delay_new_fields(index.id, request_age, attempt_duration)).await;
         }
-        let mut reply = result.unwrap_or_else(|_| {
+        let reply = result.unwrap_or_else(|_| {
             Err(Error::new(
                 ErrorKind::OutcomeUnknown,
                 "the node is stopping",
             ))
         })?;
         self.confirm_commit(index, round, reply.send_time).await?;
-        append_refusals(&mut reply.results, &operation_counts);
         Ok(reply)
     }
 

@@ -10,8 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::service::IndexId;
-use freshdex_core::service::ShardOperations;
+use freshdex_core::service::{Index, IndexId, ShardOperations};
 use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use futures::future::try_join_all;
@@ -134,9 +133,12 @@ impl Gateway {
     /// Returns once `request` can no longer be staged again. Its parts are valid while the returned uploads exist.
     pub(super) async fn stage_and_post_request(
         &self,
+        index: &Index,
         mut request: WriteRequest,
     ) -> Result<Vec<Upload>> {
         let mut uploads = self.stage_request(&mut request).await?;
+        // A forecast or a reservation from before the transfer could be seconds old.
+        self.admit_request(index, &mut request).await?;
         for _ in 0..MAX_RESTAGING_COUNT {
             let owners = (request.operations.iter().flatten())
                 .map(|part| (part.shard_id, self.find_part_owner(&request, part)))
@@ -180,10 +182,7 @@ impl Gateway {
                 uploads.push(upload);
             }
         }
-        // The write timeout excludes the staging, and the receipt time stays.
-        let duration = self.runtime.get_elapsed(start_time);
-        request.arrival_time += duration;
-        request.origin.request_age += duration;
+        request.postpone_arrival(self.runtime.get_elapsed(start_time));
         Ok(uploads)
     }
 

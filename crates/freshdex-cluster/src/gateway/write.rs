@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::batch_header::BatchHeader;
+use freshdex_core::batch_header::{BatchHeader, BulkRange};
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
@@ -687,20 +687,33 @@ fn concatenate_operations(
         output_limit_mib,
         ..BatchHeader::new(&index.index.definition)
     };
-    let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
+    let mut parts: BTreeMap<_, (Vec<&Bytes>, Vec<BulkRange>, u32)> = BTreeMap::new();
     for request in requests {
-        for shard in request.operations.iter().flatten() {
+        for (part_index, shard) in request.operations.iter().flatten().enumerate() {
+            let (lists, ranges, operation_count) = parts.entry(shard.shard_id).or_default();
             let is_sent = request.find_staged_part(index, shard.shard_id).is_none();
-            parts
-                .entry(shard.shard_id)
-                .or_default()
-                .extend(is_sent.then_some(&shard.encoded));
+            lists.extend(is_sent.then_some(&shard.encoded));
+            let forecast_kib = request.admission.find_forecast_kib(part_index);
+            ranges.extend(forecast_kib.map(|forecast_output_kib| BulkRange {
+                first_index: *operation_count,
+                operation_count: shard.operation_count,
+                forecast_output_kib,
+            }));
+            *operation_count += shard.operation_count;
         }
     }
-    parts
-        .into_iter()
-        .map(|(shard_id, parts)| (shard_id, Payload::Operations(header.encode_batch(&parts))))
-        .collect()
+    let mut payloads = Vec::with_capacity(parts.len());
+    for (shard_id, (lists, ranges, _)) in parts {
+        let ranges = BatchHeader::encode_bulk_ranges(&ranges);
+        let lists = Vec::from_iter(
+            (!ranges.is_empty())
+                .then_some(&ranges)
+                .into_iter()
+                .chain(lists),
+        );
+        payloads.push((shard_id, Payload::Operations(header.encode_batch(&lists))));
+    }
+    payloads
 }
 
 impl BatchInFlight {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use freshdex_core::operation::{OperationDecoder, OperationKind, OperationResult};
+use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{DISCONNECTION_GRACE_PERIOD, IndexId, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, IndexDefinition, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
 use tokio::sync::oneshot;
 
+use super::admission::{Admission, may_add_data};
 use crate::catalog::{IndexState, NodeId};
 use crate::commit::staging::StagedPart;
 
@@ -25,7 +27,8 @@ pub(crate) struct WriteRequest {
     pub staged_parts: StagedParts,
     pub restaging: Option<Restaging>,
     pub size_bytes: usize,
-    /// When it was submitted, plus the duration of its staging.
+    pub admission: Admission,
+    /// When it was submitted, plus the duration of its staging and its admission.
     pub arrival_time: Time,
     pub origin: WriteOrigin,
     pub reply: oneshot::Sender<Result<WriteReply>>,
@@ -55,6 +58,12 @@ impl WriteRequest {
         self.arrival_time.saturating_sub(self.origin.request_age)
     }
 
+    /// Excludes `duration` from the write timeout. The receipt time stays.
+    pub(super) fn postpone_arrival(&mut self, duration: Duration) {
+        self.arrival_time += duration;
+        self.origin.request_age += duration;
+    }
+
     /// Sending such a request could overwrite its client's later writes.
     pub(super) fn is_abandoned(&self, now: Time) -> bool {
         self.reply.is_closed()
@@ -70,9 +79,7 @@ impl WriteRequest {
 
     /// Returns whether the request has an operation other than a delete.
     pub(super) fn may_add_data(&self) -> bool {
-        (self.operations.iter().flatten())
-            .flat_map(|shard| OperationDecoder::new(&shard.encoded).map_while(Result::ok))
-            .any(|operation| operation.kind != OperationKind::Delete)
+        self.operations.as_deref().is_some_and(may_add_data)
     }
 
     pub(super) fn needs_shard(&self, shard_id: ShardId) -> bool {

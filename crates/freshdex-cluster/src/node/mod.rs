@@ -43,6 +43,7 @@ use crate::replica::requests::{
 use crate::replica::storage::cache::Cache;
 use crate::replica::storage::repository::RepositoryOpener;
 use crate::replica::store_comparison::StoreProbeRequest;
+use crate::replica::write_capacity::{CapacityRequest, ForecastRequest};
 use crate::rpc::{
     Body, CallRoute, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network,
     RequestKind,
@@ -193,6 +194,12 @@ impl Node {
             }
             RequestKind::FlushSample => {
                 endpoint.serve_call::<FlushSampleRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Forecast => {
+                endpoint.serve_call::<ForecastRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Capacity => {
+                endpoint.serve_call::<CapacityRequest>(replicas, from, call_id, body)
             }
             RequestKind::DiskProbe => {
                 endpoint.serve_call::<DiskProbeRequest>(replicas, from, call_id, body)

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! 1. The free space holds the flushes of all unflushed writes, and the *merge reserve*. Owners refuse writes otherwise.
+//!    A large write [reserves](super::write_capacity) its space before it is logged.
 //! 2. No flush or merge writes a file whose rewrite would exceed the merge reserve. So merges can free every dead byte.
 //! 3. A merge or a download reserves its space before it starts, and a merge takes none that a flush needs.
 
@@ -22,6 +23,7 @@ const FILE_SIZE_DIVISOR: u64 = 10;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 /// Left to the file system's metadata and to the markers. It keeps a node above the space at which it is unhealthy.
 const UNUSED_BYTES: u64 = 2 << 20;
+const MIN_FREE_BYTES_AFTER_FLUSH: u64 = UNUSED_BYTES * 5 / 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Replaced files stay mapped for older snapshots, and free their space within this time.
@@ -108,6 +110,12 @@ impl DiskUsage {
             .saturating_sub(self.get_unused_reserve_bytes())
     }
 
+    /// Returns the size of the largest write that may be logged now. It leaves merges half of their reserve.
+    pub(super) fn get_admissible_bytes(&self) -> u64 {
+        (self.get_available_bytes(SpacePurpose::Merge))
+            .saturating_sub(self.get_unused_reserve_bytes() / 2)
+    }
+
     /// Returns whether the flushes do not fit, or writes would be refused even if the flushes took no space.
     pub(super) fn is_full(&self) -> bool {
         self.get_unreserved_bytes() <= self.get_unused_reserve_bytes().max(self.unflushed_bytes)
@@ -182,7 +190,8 @@ impl DiskUsage {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum SpacePurpose {
-    /// Admission has left its space. If something else has taken that, the disk's error makes the node unhealthy.
+    /// Admission has left its space. One that does not fit anyway fails before the disk does, because the disk's error would
+    /// make the node unhealthy, and move the shard to a node on which it fails alike.
     Flush,
     Merge,
     Download,
@@ -282,6 +291,17 @@ impl SpaceReservation {
         let available_bytes = usage.get_available_bytes(self.purpose);
         if added_bytes > available_bytes {
             let available_bytes = sizes.reserved_bytes + available_bytes;
+            return Err(create_error(describe_shortage(
+                written_bytes,
+                available_bytes,
+            )));
+        }
+        // If something else has filled the disk, the node is unhealthy anyway.
+        if self.purpose == SpacePurpose::Flush
+            && let Some(free_bytes) = usage.free_bytes.checked_sub(MIN_FREE_BYTES_AFTER_FLUSH)
+            && size_bytes > free_bytes
+        {
+            let available_bytes = sizes.written_bytes + free_bytes;
             return Err(create_error(describe_shortage(
                 written_bytes,
                 available_bytes,

@@ -33,6 +33,7 @@ use super::storage::preload::Preloads;
 use super::storage::repository::{CopyResources, RepositoryOpener};
 use super::storage::restore::count_concurrent_replays;
 use super::unflushed_budget::UnflushedTotals;
+use super::write_capacity::Reservations;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::commit::staging::StagingArea;
 use crate::config::NodeConfig;
@@ -71,6 +72,7 @@ pub(crate) struct ReplicaHost {
     pub(super) retained_snapshots: RetainedSnapshots,
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
     pub(super) step_permits: StepPermits,
+    pub(super) write_reservations: Reservations,
     /// Each stream that sends a backlog to its standby holds a clone.
     pub(super) backlog_streams: Arc<()>,
     pub query_scheduler: Arc<QueryScheduler>,
@@ -126,6 +128,7 @@ impl ReplicaHost {
             retained_snapshots: RetainedSnapshots::default(),
             unflushed_totals: Arc::default(),
             step_permits: StepPermits::new(context.config.max_unflushed_bytes),
+            write_reservations: Reservations::default(),
             backlog_streams: Arc::default(),
             query_scheduler: QueryScheduler::new(context.runtime.clone()),
             export_permits: Semaphore::new(MAX_PENDING_EXPORT_PAGES),

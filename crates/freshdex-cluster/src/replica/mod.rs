@@ -46,6 +46,7 @@ pub(crate) mod store_comparison;
 mod stream;
 mod unflushed_budget;
 mod utilization;
+pub(crate) mod write_capacity;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -144,6 +144,8 @@ pub(crate) enum RequestKind {
     CatalogRound,
     RebuildProgress,
     FlushSample,
+    Forecast,
+    Capacity,
 }
 
 impl RequestKind {

@@ -99,6 +99,12 @@ pub struct Operation<'a> {
 }
 
 impl<'a> Operation<'a> {
+    /// Returns the size of the members and the extension.
+    #[inline]
+    pub fn count_logged_bytes(&self) -> usize {
+        self.members.get_encoded_bytes() + self.extension.map_or(0, <[u8]>::len)
+    }
+
     /// Returns the operation that the script or the deferred JSON of this one resolves to.
     pub fn replace_members(&self, kind: OperationKind, encoded_members: &'a [u8]) -> Result<Self> {
         let mut members = Reader(encoded_members);

@@ -67,12 +67,16 @@ impl Snapshot {
     }
 
     #[inline]
-    fn get_view(&self) -> DirectoryView<'_> {
+    pub(crate) fn get_view(&self) -> DirectoryView<'_> {
         // SAFETY: `Self::new` has checked that the directories have the same rows.
         unsafe { self.point.get_view_through(&self.context.directory) }
     }
 
-    fn get_layout(&self) -> &Layout {
+    pub(crate) fn get_sources(&self) -> &SourceLists {
+        &self.sources
+    }
+
+    pub(crate) fn get_layout(&self) -> &Layout {
         &self.context.directory.layout
     }
 

@@ -11,7 +11,7 @@ use bumpalo::Bump;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::json::{JsonReader, JsonValue, decode_text, write_string};
 use freshdex_core::operation::{
-    MemberName, OperationKind, OperationResult, OperationStatus, SourceValue,
+    MemberName, Operation, OperationKind, OperationResult, OperationStatus, SourceValue,
 };
 use freshdex_core::schema::nested::{ChildPatch, TaggedIndex, get_links_id, get_values_id};
 use freshdex_core::schema::{FieldKind, MemberId};
@@ -57,6 +57,7 @@ struct Projection<'a> {
     member_id: MemberId,
     object_id: FieldId,
     row_id: RowId,
+    child_count: u32,
     child_indexes: SmallVec<[u32; 2]>,
     json: &'a str,
 }
@@ -152,13 +153,21 @@ impl<'a> Projection<'a> {
             member_id,
             object_id,
             row_id,
+            child_count: count.index,
             child_indexes,
             json,
         })
     }
 
-    /// Returns the edits that turn this projection into `new_json`, if columns can reproduce all its values.
-    fn list_edits(&self, row: &StoredRow<'_, '_>, new_json: &str) -> Option<ChildEdits> {
+    /// Returns the edits that turn this projection into `new_value`, if columns can reproduce all its values.
+    fn list_edits(
+        &self,
+        row: &StoredRow<'_, '_>,
+        new_value: Option<SourceValue<'_>>,
+    ) -> Option<ChildEdits> {
+        let SourceValue::Json(new_json) = new_value.unwrap_or(SourceValue::Json("[]")) else {
+            return None;
+        };
         let mut edits = SmallVec::new();
         let mut child_indexes = self.child_indexes.iter();
         let mut is_complete = true;
@@ -254,6 +263,83 @@ impl<'a> RowReader<'a> for ProjectedRow<'_, 'a, '_> {
     }
 }
 
+/// A script that will change only columns of the nested member `member_name`, and the other members of its `resolution`.
+pub(super) struct KeyedLoopForecast {
+    pub member_name: MemberName<'static>,
+    pub child_count: u32,
+    pub resolution: Resolution,
+}
+
+impl<'a> CurrentRow<'a, '_> {
+    fn has_room_for_child_patches(&self) -> bool {
+        !self
+            .stored
+            .has_entry(self.stored.context.layout.delta_family)
+            || matches!(self.delta.header.source_size, SourceSize::Bounded(bound) if bound <= MAX_DOCUMENT_BYTES / 2)
+    }
+
+    /// Returns `None` if the script needs more than `projection`.
+    fn resolve_on_projection(
+        &mut self,
+        projection: &Projection<'a>,
+        operation: &Operation<'a>,
+        script: &'a [u8],
+        read_bytes: &mut usize,
+    ) -> Result<Option<Resolution>> {
+        let (evaluator, state) = (self.stored.get_evaluator(), self.state);
+        let mut projected = ProjectedRow {
+            row: self,
+            member_name: evaluator.get_member_key(MemberName::Mapped(projection.member_id)),
+            json: projection.json,
+            needs_source: false,
+        };
+        let resolution =
+            evaluator.resolve_operation(&mut projected, state, operation, script, read_bytes)?;
+        Ok((!projected.needs_source).then_some(resolution))
+    }
+
+    /// Returns `None` if [`ShardWriter::apply_keyed_loop`] would.
+    pub(super) fn forecast_keyed_loop(
+        &mut self,
+        operation: &Operation<'a>,
+        script: &'a [u8],
+        read_bytes: &mut usize,
+    ) -> Result<Option<KeyedLoopForecast>> {
+        if script.is_empty()
+            || self.stored.context.layout.patched_members.is_empty()
+            || !self.has_room_for_child_patches()
+        {
+            return Ok(None);
+        }
+        let call = ScriptCall::decode_call(script)?;
+        let Some(projection) = (call.find_keyed_loop()).and_then(|keyed_loop| {
+            Projection::read_row(&self.stored, &keyed_loop, call.params_json)
+        }) else {
+            return Ok(None);
+        };
+        let member_name = MemberName::Mapped(projection.member_id);
+        let resolution = self.resolve_on_projection(&projection, operation, script, read_bytes)?;
+        let is_sufficient = match &resolution {
+            Some(Resolution::Unchanged(result)) => result.status == OperationStatus::Noop,
+            Some(Resolution::Replaced(OperationKind::Update, encoded)) => {
+                let members = operation
+                    .replace_members(OperationKind::Update, encoded)?
+                    .members;
+                let member = members.flatten().find(|member| member.0 == member_name);
+                (projection.list_edits(&self.stored, member.map(|member| member.1))).is_some()
+            }
+            _ => false,
+        };
+        Ok(resolution
+            .filter(|_| is_sufficient)
+            .map(|resolution| KeyedLoopForecast {
+                member_name,
+                child_count: projection.child_count,
+                resolution,
+            }))
+    }
+}
+
 impl ShardWriter {
     /// Returns `None`, and changes nothing, unless the projection suffices for the operation.
     pub(super) fn apply_keyed_loop(
@@ -273,16 +359,13 @@ impl ShardWriter {
         };
         batch.arena.reset();
         let mut row = self.open_current_row(batch.context, item, &batch.arena)?;
-        let state = row.state;
         let KeyState::Exists {
             sequence_number, ..
-        } = state
+        } = row.state
         else {
             return Ok(None);
         };
-        let has_room = !row.stored.has_entry(batch.context.layout.delta_family)
-            || matches!(row.delta.header.source_size, SourceSize::Bounded(bound) if bound <= MAX_DOCUMENT_BYTES / 2);
-        if !has_room
+        if !row.has_room_for_child_patches()
             || self
                 .schema
                 .is_row_outdated(&mut row.stored, sequence_number)?
@@ -293,24 +376,15 @@ impl ShardWriter {
         else {
             return Ok(None);
         };
-        let evaluator = row.stored.get_evaluator();
-        let mut projected = ProjectedRow {
-            row: &mut row,
-            member_name: keyed_loop.member_name,
-            json: projection.json,
-            needs_source: false,
-        };
         let (resolution, work) = freshdex_analysis::measure_work(|| {
-            evaluator.resolve_operation(&mut projected, state, item.operation, script, read_bytes)
+            row.resolve_on_projection(&projection, item.operation, script, read_bytes)
         });
-        let needs_source = projected.needs_source;
         *read_bytes += row.count_read_bytes();
         let encoded_members = match resolution? {
-            _ if needs_source => return Ok(None),
-            Resolution::Unchanged(result) if result.status == OperationStatus::Noop => {
+            Some(Resolution::Unchanged(result)) if result.status == OperationStatus::Noop => {
                 return Ok(Some(result));
             }
-            Resolution::Replaced(OperationKind::Update, members) => members,
+            Some(Resolution::Replaced(OperationKind::Update, members)) => members,
             _ => return Ok(None),
         };
         let operation = &item
@@ -325,11 +399,10 @@ impl ShardWriter {
         let position = members
             .iter()
             .position(|member| member.0 == MemberName::Mapped(projection.member_id));
-        let edits = match position.map(|position| members.remove(position).1) {
-            None => projection.list_edits(&row.stored, "[]"),
-            Some(SourceValue::Json(json)) => projection.list_edits(&row.stored, json),
-            Some(_) => None,
-        };
+        let edits = projection.list_edits(
+            &row.stored,
+            position.map(|position| members.remove(position).1),
+        );
         let item = &BatchItem {
             operation,
             members: &members,

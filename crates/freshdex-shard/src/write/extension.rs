@@ -20,10 +20,11 @@ use super::{Batch, BatchContext, ShardWriter};
 use crate::layout::UNMAPPED_FAMILY;
 use crate::stored::Delta;
 
-/// Once the results of a batch have this many bytes of sources and errors, it refuses operations with an extension.
+/// Once the results of a batch have this many bytes of sources and errors, it refuses operations with an extension
+/// unless they are exempt.
 const MAX_DETAIL_BYTES: usize = 16 << 20;
 /// Reading this many bytes counts like writing one.
-const READ_BYTES_PER_WRITTEN_BYTE: usize = 4;
+pub(super) const READ_BYTES_PER_WRITTEN_BYTE: usize = 4;
 
 /// A row as queries see it, with its delta.
 pub(super) struct CurrentRow<'a, 'view> {
@@ -45,7 +46,10 @@ impl ShardWriter {
         item: &BatchItem<'_, '_>,
         encoded_extension: &[u8],
     ) -> Result<OperationResult> {
-        if self.shard.amplification.exceeds_limit() || batch.detail_bytes >= MAX_DETAIL_BYTES {
+        let amplification = &self.shard.amplification;
+        if amplification.exceeds_limit()
+            || (batch.detail_bytes >= MAX_DETAIL_BYTES && !amplification.is_exempt())
+        {
             return Ok(KeyState::Unknown.create_result(OperationStatus::Overloaded));
         }
         let extension = Extension::decode_extension(encoded_extension)?;
@@ -72,19 +76,10 @@ impl ShardWriter {
             result.detail = Some(Box::new(ResultDetail::Source(source_json)));
             read_bytes += row.count_read_bytes();
         }
-        if item.operation.semantics >= SemanticsVersion::V4
-            && matches!(result.detail.as_deref(), Some(ResultDetail::InvalidDocument(error)) if *error == create_limit_error())
-        {
+        if item.operation.semantics >= SemanticsVersion::V4 && exceeds_value_limit(&result) {
             read_bytes += MAX_FIELD_VALUE_BYTES;
         }
-        batch.detail_bytes += match result.detail.as_deref() {
-            None => 0,
-            Some(ResultDetail::Source(json) | ResultDetail::UnmappedValues { json, .. }) => {
-                json.len()
-            }
-            Some(ResultDetail::ScriptError(error)) => error.reason.len(),
-            Some(ResultDetail::InvalidDocument(error)) => error.message.len(),
-        };
+        batch.detail_bytes += measure_detail(&result);
         self.shard.amplification.record_patch(
             encoded_extension.len(),
             read_bytes / READ_BYTES_PER_WRITTEN_BYTE,
@@ -145,19 +140,41 @@ impl ShardWriter {
         let state = row_id.map_or(KeyState::Unknown, |row_id| self.read_key_state(row_id));
         let existing_row_id = row_id.filter(|_| matches!(state, KeyState::Exists { .. }));
         let stored = StoredRow::new(context, view, existing_row_id, arena);
-        let delta_payload = stored.read_payload(context.layout.delta_family)?;
-        Ok(CurrentRow {
-            stored,
-            delta: Delta::decode_payload(delta_payload, arena)?,
-            state,
-            semantics: item.operation.semantics,
-            precedes_schema: matches!(state, KeyState::Exists { sequence_number, .. } if sequence_number <= self.schema.unmapped_through),
-            work_bytes: delta_payload.len(),
-        })
+        let precedes_schema = matches!(state, KeyState::Exists { sequence_number, .. } if sequence_number <= self.schema.unmapped_through);
+        CurrentRow::open_row(stored, state, precedes_schema)
     }
 }
 
-impl<'a> CurrentRow<'a, '_> {
+pub(super) fn exceeds_value_limit(result: &OperationResult) -> bool {
+    matches!(result.detail.as_deref(), Some(ResultDetail::InvalidDocument(error)) if *error == create_limit_error())
+}
+
+pub(super) fn measure_detail(result: &OperationResult) -> usize {
+    match result.detail.as_deref() {
+        None => 0,
+        Some(ResultDetail::Source(json) | ResultDetail::UnmappedValues { json, .. }) => json.len(),
+        Some(ResultDetail::ScriptError(error)) => error.reason.len(),
+        Some(ResultDetail::InvalidDocument(error)) => error.message.len(),
+    }
+}
+
+impl<'a, 'view> CurrentRow<'a, 'view> {
+    pub fn open_row(
+        stored: StoredRow<'a, 'view>,
+        state: KeyState,
+        precedes_schema: bool,
+    ) -> Result<Self> {
+        let delta_payload = stored.read_payload(stored.context.layout.delta_family)?;
+        Ok(Self {
+            delta: Delta::decode_payload(delta_payload, stored.arena)?,
+            state,
+            semantics: stored.context.semantics,
+            precedes_schema,
+            work_bytes: delta_payload.len(),
+            stored,
+        })
+    }
+
     fn get_schema(&self) -> &'a Schema {
         &self.stored.context.definition.schema
     }

@@ -3,11 +3,13 @@
 //! Invariant: results, versions and row ids depend only on the logged batches and freezes, never on what is
 //! flushed, merged or released. Every replica therefore computes the same ones.
 
+mod bulk_limits;
 mod change;
 mod child_patch;
 mod cleanup;
 mod extension;
 mod field_values;
+mod forecast;
 mod group_cache;
 mod indexed_text;
 mod keyword_prefetch;
@@ -24,6 +26,7 @@ mod row;
 mod stored_row;
 mod unmapped_names;
 mod upgrade;
+mod value_meter;
 mod window;
 mod year_repair;
 
@@ -41,6 +44,7 @@ use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, V
 use freshdex_row::KeyState;
 
 pub use cleanup::DirectoryRebuild;
+pub use forecast::{WriteCost, forecast_documents};
 pub use maintenance::MaintenanceStep;
 
 use crate::Shard;
@@ -52,6 +56,7 @@ use crate::layout::{
 use crate::manifest::{FlushPoint, FoldProgress, SchemaPoint};
 use crate::memtables::Memtables;
 use crate::sources::SourceLists;
+use bulk_limits::BulkLimits;
 use lookahead::Lookahead;
 use row::RowWriter;
 use window::Window;
@@ -99,6 +104,7 @@ struct Batch<'a> {
     is_outdated: bool,
     /// See [`BatchHeader::output_limit_mib`].
     output_limit_bytes: u64,
+    bulk_limits: BulkLimits,
     /// The buffers of the current operation.
     arena: Bump,
     payloads: Vec<u8>,
@@ -205,13 +211,15 @@ impl ShardWriter {
         if header.schema_version > self.schema.version {
             self.raise_schema_version(header.schema_version)?;
         }
+        let output_limit_bytes =
+            (header.output_limit_mib).map_or(u64::MAX, |limit_mib| u64::from(limit_mib) << 20);
         self.run_batch(time, |writer, context| {
             let mut batch = Batch {
                 context,
                 lookahead: Lookahead::new(encoded_operations),
                 is_outdated: header.schema_version < writer.schema.version,
-                output_limit_bytes: (header.output_limit_mib)
-                    .map_or(u64::MAX, |limit_mib| u64::from(limit_mib) << 20),
+                output_limit_bytes,
+                bulk_limits: BulkLimits::new(encoded_operations, output_limit_bytes),
                 delete_retention: context
                     .definition
                     .resolve_delete_retention(header.updated_delete_retention),

@@ -11,12 +11,13 @@ use freshdex_row::{KeyState, decide_change, detects_noop};
 
 use super::change::{Outcome, RowChange};
 use super::child_patch::COPIED_BYTES_PER_WRITTEN_BYTE;
+use super::extension::measure_detail;
 use super::lookahead::Finding;
 use super::patch::is_small_patch;
 use super::repair::REPAIR_END;
 use super::stored_row::StoredRow;
 use super::window::{BatchItem, decode_members};
-use super::{Batch, ShardWriter, read_delete_expiry};
+use super::{Batch, ShardWriter, WriteCost, read_delete_expiry};
 use crate::layout::{
     DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, SEQUENCE_NUMBER_COLUMN, STATE_COLUMN,
 };
@@ -30,6 +31,10 @@ impl ShardWriter {
     ) -> Result<OperationResult> {
         let operation = item.operation;
         batch.context.semantics = operation.semantics;
+        if batch.bulk_limits.start_operation(item.index) {
+            // They are those of other requests.
+            batch.refused_keys.clear();
+        }
         if operation.semantics >= SemanticsVersion::V3 {
             if self.version == 0 {
                 (self.repair_cursor, self.year_cursor) = (REPAIR_END, REPAIR_END);
@@ -40,7 +45,9 @@ impl ShardWriter {
             }
         }
         let amplification = &self.shard.amplification;
+        amplification.set_exemption(batch.bulk_limits.is_exempt(item.index));
         let is_overloaded = operation.semantics >= SemanticsVersion::V5
+            && !amplification.is_exempt()
             && (amplification.exceeds_output_limit(batch.output_limit_bytes)
                 || amplification.exceeds_limit())
             && !matches!(
@@ -58,6 +65,7 @@ impl ShardWriter {
         }
         amplification.set_reserve_use(is_overloaded);
         let (old_work, old_output_bytes) = (self.rows.analysis_work, self.rows.output_bytes);
+        let old_work_bytes = amplification.get_work_bytes();
         let result = match operation.extension {
             None => self.apply_operation(batch, item)?,
             Some(extension) => self.apply_extension(batch, item, extension)?,
@@ -68,12 +76,16 @@ impl ShardWriter {
                 .record_document(operation.members.get_encoded_bytes(), work_bytes as usize);
         }
         // The allowance follows from what was logged, never from the result of a script.
-        self.shard.amplification.record_output(
-            operation.members.get_encoded_bytes() + operation.extension.map_or(0, <[u8]>::len),
-            self.rows.output_bytes - old_output_bytes,
-            batch.output_limit_bytes,
-        );
-        self.shard.amplification.set_reserve_use(false);
+        let (amplification, logged_bytes) =
+            (&self.shard.amplification, operation.count_logged_bytes());
+        let cost = WriteCost {
+            output_bytes: self.rows.output_bytes - old_output_bytes,
+            work_bytes: amplification.get_work_bytes() - old_work_bytes,
+            result_bytes: measure_detail(&result) as u64,
+        };
+        amplification.record_output(logged_bytes, cost.output_bytes, batch.output_limit_bytes);
+        batch.bulk_limits.record_operation(logged_bytes, cost);
+        amplification.set_reserve_use(false);
         if result.status.is_refusal() {
             batch.refused_keys.insert(operation.key, result.status);
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshdex_core::operation::{
     MemberDecoder, MemberName, Operation, OperationStatus, SemanticsVersion, SourceValue,
 };
-use freshdex_core::schema::history::SchemaVersion;
+use freshdex_core::schema::history::{SchemaChange, SchemaVersion};
 use freshdex_core::{IndexDefinition, Result, Version};
 use freshdex_row::{MemberMap, find_mapped_member, measure_source};
 use itertools::Itertools;
@@ -52,19 +52,27 @@ impl ShardWriter {
         self.rows.directory.replace_directory(directory.clone());
 
         let changes = &self.context.definition.schema.changes[self.schema.version as usize..];
-        if changes.iter().any(|change| !change.input_counts.is_empty()) {
-            self.schema.unindexed_through = self.version;
-        }
+        self.schema.record_changes(changes, self.version);
         if changes.iter().any(|change| change.replacement.is_some()) {
             (self.repair_cursor, self.rebuild_failure) = (0, None);
         }
-        self.schema.unmapped_through = self.version;
         self.schema.version = version;
+        *self.shard.schema_point.lock() = self.schema;
         Ok(())
     }
 }
 
 impl SchemaPoint {
+    /// Notes that the rows up to `row_version` precede `changes`.
+    pub(super) fn record_changes(&mut self, changes: &[SchemaChange], row_version: Version) {
+        if changes.iter().any(|change| !change.input_counts.is_empty()) {
+            self.unindexed_through = row_version;
+        }
+        if !changes.is_empty() {
+            self.unmapped_through = row_version;
+        }
+    }
+
     /// Returns whether `row`, which last changed at `row_version`, may have a value that one of its fields lacks.
     #[inline]
     pub(super) fn is_row_outdated(

@@ -1,5 +1,7 @@
 //! A batch's output limit bounds what its operations add to the memory, whichever feature produces it.
 
+mod bulks;
+
 use std::sync::Arc;
 
 use freshdex_core::batch_header::BatchHeader;

@@ -1,5 +1,7 @@
 //! Writes whose transfer to the owners takes seconds.
 
+mod expensive_bulks;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};

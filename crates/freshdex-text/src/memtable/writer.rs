@@ -48,6 +48,10 @@ pub struct TextMemtableWriter {
 }
 
 impl TextMemtableWriter {
+    /// The weights of [`Self::count_output_bytes`].
+    pub const OUTPUT_BYTES_PER_TERM: u64 = 64;
+    pub const OUTPUT_BYTES_PER_TOKEN: u64 = 4;
+
     pub fn new(indexing: impl Into<TextIndexing>) -> Self {
         let memtable = Arc::new(TextMemtable::new());
         Self {
@@ -73,11 +77,9 @@ impl TextMemtableWriter {
     /// Returns about the size of the memtable. The results of logged operations depend on this value, so its weights are
     /// part of the format, and must not follow the layout in memory.
     pub fn count_output_bytes(&self) -> u64 {
-        const BYTES_PER_TERM: u64 = 64;
-        const BYTES_PER_TOKEN: u64 = 4;
-        self.term_count as u64 * BYTES_PER_TERM
+        self.term_count as u64 * Self::OUTPUT_BYTES_PER_TERM
             + self.long_term_bytes
-            + self.token_count * BYTES_PER_TOKEN
+            + self.token_count * Self::OUTPUT_BYTES_PER_TOKEN
     }
 
     /// Indexes the `values` of one entry, and returns its totals. Its version must exceed that of every earlier entry.

@@ -244,18 +244,15 @@ impl BulkSender {
             parts
                 .iter_mut()
                 .for_each(|(part, _)| body.extend(std::mem::take(&mut part.body)));
-            self.send_bulk(body, &parts).await?;
+            let rows = (parts.iter())
+                .flat_map(|(part, _)| part.row_numbers.iter().map(move |&number| (part, number)));
+            self.send_bulk(body.into(), rows.collect()).await?;
         }
         Ok(())
     }
 
-    /// Sends the rows of `parts`, and again those that get 429 individually.
-    async fn send_bulk(&self, body: Vec<u8>, parts: &[QueuedPart]) -> Result<()> {
-        let mut body = Bytes::from(body);
-        let mut rows: Vec<_> = parts
-            .iter()
-            .flat_map(|(part, _)| part.row_numbers.iter().map(move |&number| (part, number)))
-            .collect();
+    /// Sends `rows`, and again those that get 429 individually. A request that gets 413 is sent in halves.
+    async fn send_bulk(&self, mut body: Bytes, mut rows: Vec<(&BulkPart, u64)>) -> Result<()> {
         let mut backoff = self.client.create_backoff();
         while let Some(&(first_part, first_row_number)) = rows.first() {
             let outcomes = self
@@ -267,6 +264,17 @@ impl BulkSender {
                         first_part.file.describe_row(first_row_number)
                     )
                 })?;
+            let Some(outcomes) = outcomes else {
+                let later_rows = rows.split_off(rows.len() / 2);
+                let line_count = rows
+                    .iter()
+                    .map(|(part, _)| if part.is_delete { 1 } else { 2 });
+                let lines = body.split_inclusive(|byte| *byte == b'\n');
+                let size_bytes = lines.take(line_count.sum()).map(<[u8]>::len).sum();
+                Box::pin(self.send_bulk(body.split_to(size_bytes), rows)).await?;
+                rows = later_rows;
+                continue;
+            };
             let is_refused = |item: &BulkItem| item.index.status == StatusCode::TOO_MANY_REQUESTS;
             let is_repeated = outcomes.iter().any(is_refused) && backoff.wait_for_retry().await;
             let mut lines = body.split_inclusive(|byte| *byte == b'\n');
@@ -324,13 +332,16 @@ impl BulkSender {
         }
     }
 
-    /// Returns no items if all have succeeded.
-    async fn fetch_outcomes(&self, body: Bytes, row_count: usize) -> Result<Vec<BulkItem>> {
+    /// Returns no items if all have succeeded, and `None` if the request must have fewer rows.
+    async fn fetch_outcomes(&self, body: Bytes, row_count: usize) -> Result<Option<Vec<BulkItem>>> {
         let response = self.post_body(body).await?;
+        if response.status == StatusCode::PAYLOAD_TOO_LARGE && row_count > 1 {
+            return Ok(None);
+        }
         let body = response.check_status()?.body;
         // The flag precedes the items, so the response to a request without errors needs no parse.
         if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_some() {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         }
         let BulkResponse { items } = serde_json::from_slice(&body)?;
         ensure!(
@@ -338,7 +349,7 @@ impl BulkSender {
             "the response has {} items",
             items.len()
         );
-        Ok(items)
+        Ok(Some(items))
     }
 
     fn count_outcomes(&self, rows: &[(&BulkPart, u64, Option<&ItemOutcome>)]) -> Result<()> {

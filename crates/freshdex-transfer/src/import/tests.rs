@@ -544,7 +544,7 @@ fn exported_page_restores_the_text_of_every_member() {
 }
 
 /// Imports three rows into a server that gives `bulk_responses` in turn, and returns the last request body.
-async fn import_into_mock(bulk_responses: [(u16, Value); 2]) -> Vec<u8> {
+async fn import_into_mock<const COUNT: usize>(bulk_responses: [(u16, Value); COUNT]) -> Vec<u8> {
     use clap::{Args, FromArgMatches};
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -587,6 +587,16 @@ async fn import_into_mock(bulk_responses: [(u16, Value); 2]) -> Vec<u8> {
 async fn request_that_got_408_is_sent_again() {
     let last_body = import_into_mock([(408, json!({})), (200, json!({"errors": false}))]).await;
     assert_eq!(String::from_utf8(last_body).unwrap().lines().count(), 6);
+}
+
+#[tokio::test]
+async fn request_that_got_413_is_sent_in_halves() {
+    let success = (200, json!({"errors": false}));
+    let last_body = import_into_mock([(413, json!({})), success.clone(), success]).await;
+    assert_eq!(
+        last_body,
+        b"{\"index\":{}}\n{\"a\":2}\n{\"index\":{}}\n{\"a\":3}\n"
+    );
 }
 
 #[tokio::test]

@@ -178,7 +178,7 @@ mod tests {
         const FREED_MIB: usize = 128;
         let is_resident = || read_heap_bytes() >> 20 > FREED_MIB as u64 / 2;
         extend_purge_delay();
-        drop(black_box(vec![1u8; FREED_MIB << 20]));
+        drop(black_box(vec![vec![1u8; FREED_MIB << 18]; 4]));
         let was_resident = is_resident();
         spawn_purge_thread(Duration::from_millis(10)).unwrap();
         let deadline = Instant::now() + PURGE_INTERVAL;
@@ -234,6 +234,25 @@ mod tests {
     fn allocated_bytes_follow_blocks_across_threads() {
         let stdout = run_child_test("print_allocated_mib", None);
         assert!(stdout.contains("allocated=128 remaining=0;"), "{stdout}");
+    }
+
+    #[test]
+    #[ignore = "runs as a child process"]
+    fn print_whether_large_block_is_resident() {
+        extend_purge_delay();
+        let [first, block, last] = black_box([1, 128, 1].map(|mib| vec![1u8; mib << 20]));
+        drop(block);
+        let is_intact = first.iter().chain(&last).all(|&byte| byte == 1);
+        println!(
+            "resident={} intact={is_intact};",
+            read_heap_bytes() >> 20 > 64
+        );
+    }
+
+    #[test]
+    fn large_block_is_released_without_a_purge() {
+        let stdout = run_child_test("print_whether_large_block_is_resident", None);
+        assert!(stdout.contains("resident=false intact=true;"), "{stdout}");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{io, thread};
 
-use freshdex_cluster::SHORT_MEMORY_FRACTION;
+use freshdex_cluster::{SHORT_MEMORY_FRACTION, take_requested_heap_bytes};
 use freshdex_core::index_cache::INDEX_CACHE;
 use freshdex_flow::{count_allocated_bytes, set_heap_limit};
 use freshdex_text::TextSource;
@@ -40,15 +40,16 @@ pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Re
             min_unused_bytes = unused_bytes.min(min_unused_bytes);
             let other_bytes =
                 (allocated_bytes + min_unused_bytes).saturating_sub(INDEX_CACHE.get_size_bytes());
+            let requested_bytes = target_bytes.min(take_requested_heap_bytes());
             INDEX_CACHE.set_limit_bytes(compute_cache_limit(
                 other_bytes,
-                target_bytes,
+                requested_bytes,
                 max_cache_bytes,
             ));
             if other_bytes > target_bytes {
                 TextSource::release_vocabularies((memory_bytes / MIN_VOCABULARY_DIVISOR) as usize);
             }
-            if heap_bytes > target_bytes
+            if heap_bytes > requested_bytes
                 && unused_bytes - min_unused_bytes > memory_bytes / MIN_PURGE_DIVISOR
             {
                 purge_freed_memory();

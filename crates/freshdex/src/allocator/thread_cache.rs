@@ -21,6 +21,8 @@ const PRECISION_BITS: u32 = 3;
 /// A stack holds at most [`MAX_BLOCK_COUNT`] blocks, and accepts none once it has this size.
 const MAX_STACK_BYTES: usize = 16 << 10;
 const MAX_BLOCK_COUNT: usize = 31;
+/// A freed block of this size leaves the memory at once. The next one rarely takes its place, so both would be resident.
+const MIN_DISCARDED_BYTES: usize = 64 << 20;
 const CLASS_COUNT: usize = SizeClass::new(MAX_BLOCK_BYTES, true).index + 1;
 
 thread_local! {
@@ -171,6 +173,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
         if !SizeClass::from_layout(layout).is_some_and(|class| class.push_block(block)) {
             let layout = get_block_layout(layout);
             add_allocated_bytes(-(layout.size() as i64));
+            if layout.size() >= MIN_DISCARDED_BYTES {
+                // SAFETY: the caller gives up the block, which has this size.
+                unsafe { discard_pages(block, layout.size()) };
+            }
             // SAFETY: mimalloc allocated the block with this layout.
             unsafe { MiMalloc.dealloc(block, layout) };
         }
@@ -199,6 +205,26 @@ unsafe impl GlobalAlloc for CachingAllocator {
             }
         }
     }
+}
+
+/// Returns the pages within a block to the kernel.
+///
+/// # Safety
+/// `block` must be an allocation of `size_bytes`, whose content nothing reads any more.
+#[cold]
+unsafe fn discard_pages(block: *mut u8, size_bytes: usize) {
+    /// A multiple of every page size.
+    const ALIGNMENT: usize = 2 << 20;
+    let offset = block.addr().next_multiple_of(ALIGNMENT) - block.addr();
+    let length = size_bytes.saturating_sub(offset) / ALIGNMENT * ALIGNMENT;
+    // SAFETY: the range is within the block, and stays mapped.
+    unsafe {
+        libc::madvise(
+            block.wrapping_add(offset).cast(),
+            length,
+            libc::MADV_DONTNEED,
+        )
+    };
 }
 
 #[cfg(test)]

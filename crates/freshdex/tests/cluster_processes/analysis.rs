@@ -130,38 +130,35 @@ async fn bulk_that_expands_beyond_its_limit_is_refused() -> Result<()> {
         "{{\"index\":{{}}}}\n{}\n",
         json!({"title": "a".repeat(10_000)})
     );
-    let response = client.post_json("/items/_bulk", item.repeat(100)).await?;
-    let statuses =
-        Vec::from_iter((0..100).map(|index| &response["items"][index]["index"]["status"]));
-    let applied_count = statuses
-        .iter()
-        .take_while(|status| ***status == 201)
-        .count();
-    assert!((2..70).contains(&applied_count), "{statuses:?}");
-    assert!(
-        statuses[applied_count..]
-            .iter()
-            .all(|status| **status == 429)
-    );
-    assert_eq!(
-        client.get_json("/items/_count").await?["count"],
-        applied_count
-    );
+    let check_refusal = async |body: String, expected_count: u64| {
+        let error = client
+            .post_json("/items/_bulk", body)
+            .await
+            .unwrap_err()
+            .to_string();
+        assert!(
+            error.contains("413") && error.contains("send smaller bulks"),
+            "{error}"
+        );
+        assert_eq!(
+            client.get_json("/items/_count").await?["count"],
+            expected_count
+        );
+        anyhow::Ok(())
+    };
+    check_refusal(item.repeat(200), 0).await?;
+    let response = client.post_json("/items/_bulk", item.repeat(10)).await?;
+    assert_eq!(response["errors"], false);
     client.post_json("/items/_flush", "").await?;
 
-    // Only the shard sees the text of a script, and refuses the items above its limit.
+    // Only the owner sees the text of a script.
     let script = format!(
         "def text = 'abc'; {}ctx._source.title = text",
         "text += text; ".repeat(12)
     );
     let update = json!({"script": script, "upsert": {}, "scripted_upsert": true});
-    let items = (100..200).map(|key| format!("{}\n{update}\n", json!({"update": {"_id": key}})));
-    let response = client
-        .post_json("/items/_bulk", String::from_iter(items))
-        .await?;
-    let get_status = |index: usize| &response["items"][index]["update"]["status"];
-    assert_eq!([get_status(0), get_status(99)], [201, 429]);
-    Ok(())
+    let items = (100..300).map(|key| format!("{}\n{update}\n", json!({"update": {"_id": key}})));
+    check_refusal(String::from_iter(items), 10).await
 }
 
 #[tokio::test]

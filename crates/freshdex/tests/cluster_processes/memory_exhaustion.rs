@@ -211,7 +211,7 @@ async fn full_heap_refuses_all_writes_but_deletes() -> Result<()> {
 }
 
 #[tokio::test]
-async fn bulk_with_more_output_than_memory_is_applied_in_parts() -> Result<()> {
+async fn bulk_with_more_output_than_memory_is_refused_and_its_parts_are_applied() -> Result<()> {
     const ITEM_COUNT: usize = 400;
     let (_directory, options) = create_options(1, &["--memory-mib=1024"])?;
     let cluster = Cluster::start(options).await?;
@@ -223,22 +223,19 @@ async fn bulk_with_more_output_than_memory_is_applied_in_parts() -> Result<()> {
     client.post_json("/large/_doc/0", source).await?;
     let script = json!({"script": "ctx._source.history += 'e'"});
     let item = format!("{}\n{script}\n", json!({"update": {"_id": "0"}}));
-    let (mut remaining_count, mut max_applied_count) = (ITEM_COUNT, 0);
-    wait_until(TIMEOUT, async || {
-        let response = (client.post_json("/large/_bulk", item.repeat(remaining_count))).await?;
-        let items = response["items"].as_array().context("items is missing")?;
-        let applied = items.iter().filter(|item| item["update"]["status"] == 200);
-        let applied_count = applied.count();
-        max_applied_count = applied_count.max(max_applied_count);
-        remaining_count -= applied_count;
-        ensure!(remaining_count == 0, "{remaining_count} items are refused");
-        Ok(())
-    })
-    .await?;
+    let result = (client.post_json("/large/_bulk", item.repeat(ITEM_COUNT))).await;
     ensure!(
-        max_applied_count < 260,
-        "{max_applied_count} MiB in one batch"
+        result.is_err_and(|error| error.to_string().contains("413")),
+        "a bulk of {ITEM_COUNT} MiB was not refused"
     );
+    for _ in 0..4 {
+        wait_until(TIMEOUT, async || {
+            let response = (client.post_json("/large/_bulk", item.repeat(ITEM_COUNT / 4))).await?;
+            assert_eq!(response["errors"], false);
+            Ok(())
+        })
+        .await?;
+    }
     let source = client.get_json("/large/_source/0").await?;
     ensure!(source["history"].as_str().map(str::len) == Some((1 << 20) + ITEM_COUNT));
     Ok(())

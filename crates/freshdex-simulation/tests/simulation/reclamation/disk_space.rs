@@ -126,7 +126,14 @@ impl TestIndex {
             gateway.call_node(|node| async move { node.write_batch(&index, operations).await });
         match write.await.context("the gateway was killed")? {
             Ok(_) => self.values.extend(values),
-            Err(error) if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::Unavailable) => {
+            Err(error)
+                if matches!(
+                    error.kind,
+                    ErrorKind::Overloaded
+                        | ErrorKind::Unavailable
+                        | ErrorKind::InsufficientCapacity
+                ) =>
+            {
                 return Ok(false);
             }
             Err(error) => return Err(error.into()),
@@ -382,6 +389,71 @@ fn cache_that_is_full_of_live_rows_accepts_deletes_and_then_writes() {
         index.write_rows(0..ROWS_PER_BLOCK).await?;
         ensure!(index.count_write_errors() == 0, "the cache has run full");
         index.cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn bulk_above_the_free_space_is_refused_and_blocks_no_later_write() {
+    for node_count in [1, 2] {
+        run_with_index(node_count, async |index| {
+            index.set_capacity(CAPACITY_BYTES);
+            index.write_rows(0..16 * ROWS_PER_BLOCK).await?;
+            let row_ids = Vec::from_iter(16 * ROWS_PER_BLOCK..40 * ROWS_PER_BLOCK);
+            let is_accepted = index.send_batch(OperationKind::Index, &row_ids).await?;
+            ensure!(!is_accepted, "the bulk was accepted");
+            index.write_rows(0..ROWS_PER_BLOCK).await?;
+            ensure!(index.count_write_errors() == 0, "a cache has run full");
+            index.cluster.wait_until_green().await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn deletes_succeed_while_a_flush_exceeds_the_free_space_of_owner_and_standby() {
+    run_with_index(2, async |index| {
+        index.write_rows(0..16 * ROWS_PER_BLOCK).await?;
+        index.run_maintenance(0, Maintenance::Flush).await?;
+        sleep(10 * SECOND).await;
+        let row_ids = Vec::from_iter(16 * ROWS_PER_BLOCK..48 * ROWS_PER_BLOCK);
+        ensure!(
+            index.send_batch(OperationKind::Index, &row_ids).await?,
+            "the bulk was refused"
+        );
+        index.set_capacity(CAPACITY_BYTES);
+        sleep(30 * SECOND).await;
+        for row_id in 0..30 {
+            let is_deleted = index.send_batch(OperationKind::Delete, &[row_id]).await?;
+            ensure!(is_deleted, "the delete of row {row_id} was refused");
+            sleep(SECOND).await;
+        }
+        ensure!(index.count_write_errors() == 0, "a cache has run full");
+        Ok(())
+    });
+}
+
+/// A delete by query pins a snapshot too. Merges then free nothing.
+#[test]
+fn deletes_succeed_on_a_full_cache_while_a_snapshot_is_pinned() {
+    run_with_index(1, async |index| {
+        index.set_capacity(CAPACITY_BYTES);
+        index.write_until_refusal(0..64 * ROWS_PER_BLOCK).await?;
+        let (gateway, definition) = (index.cluster.choose_gateway().await, index.index.clone());
+        let pin = gateway
+            .call_node(|node| async move { node.get_service().pin_index(&definition).await });
+        let pin = pin.await.context("the gateway was killed")??;
+        let row_ids = Vec::from_iter((0..index.values.len()).step_by(2));
+        for batch in row_ids.chunks(BATCH_ROW_COUNT) {
+            let is_deleted = index.send_batch(OperationKind::Delete, batch).await?;
+            ensure!(
+                is_deleted,
+                "the deletes from row {} on were refused",
+                batch[0]
+            );
+            sleep(SECOND).await;
+        }
+        let release = gateway.call_node(|_| async move { drop(pin) });
+        release.await.context("the gateway was killed")?;
+        index.write_rows(0..ROWS_PER_BLOCK).await
     });
 }
 
