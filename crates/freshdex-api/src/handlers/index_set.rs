@@ -176,7 +176,7 @@ impl IndexSetSearch<'_> {
             (MAX_CONCURRENT_BODY_BYTES / self.body.len().max(1)).clamp(1, INDEX_CONCURRENCY);
         let start_time = Instant::now();
         // The first reads have this deadline themselves, and their errors say what they have waited for.
-        let mut timeout = None;
+        let mut timeout = None::<Duration>;
         for chunk in selection.chunks(concurrency) {
             let reads = chunk
                 .iter()
