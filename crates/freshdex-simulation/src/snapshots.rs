@@ -3,6 +3,8 @@
 //! An operator takes copies of the workload's index and of each other, and changes, splits and deletes them. Each copy
 //! that remains is read after a restart without caches, and counts as a read of the original at the time of its snapshot.
 
+mod backup_faults;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::backup_faults::{inject_repository_faults, inject_wall_clock_errors};
 use crate::cluster::{Cluster, create_node_config};
 use crate::faults::inject_faults;
 use crate::history::{Call, EventTime};
@@ -258,11 +261,7 @@ impl Operator {
             .await
         };
         self.call_gateway(restore).await?;
-        // Nothing in the cluster holds a snapshot in another bucket.
-        let mut inventory = self.inventory.lock();
-        if repository == STORE_REPOSITORY || inventory.snapshots.contains_key(&(repository, id)) {
-            inventory.indexes.insert(name.clone(), moment);
-        }
+        self.inventory.lock().indexes.insert(name.clone(), moment);
         Ok(name)
     }
 
@@ -574,7 +573,13 @@ fn add_named_files(directory: &str, manifest: &Value, value: &Value, files: &mut
 }
 
 /// Runs the random scenario of `seed`, and returns how many reads of copies it has checked. An odd seed retains history.
-pub async fn run_snapshot_scenario(random: Random, seed: u64) -> Result<usize> {
+///
+/// With `has_backup_faults`, the repository fails too, and so do the wall clocks of a cluster with a history.
+pub async fn run_snapshot_scenario(
+    random: Random,
+    seed: u64,
+    has_backup_faults: bool,
+) -> Result<usize> {
     let has_history = seed % 2 == 1;
     let node_count = random.choose_element(&[1, 2, 3, 3, 4]);
     let mut config = NodeConfig {
@@ -610,10 +615,20 @@ pub async fn run_snapshot_scenario(random: Random, seed: u64) -> Result<usize> {
     }
     let mut tasks = JoinSet::new();
     tasks.spawn(workload.clone().resize_randomly(max_standby_count));
-    tasks.spawn(operator.clone().act_randomly(history_start));
-    inject_faults(&workload, random.draw_duration(4000..12_000)).await?;
-    drop((clients, tasks));
+    // A wrong clock defines the time until it is corrected.
+    tasks.spawn((operator.clone()).act_randomly(history_start.filter(|_| !has_backup_faults)));
+    let (fault_duration, mut backup_faults) = (random.draw_duration(4000..12_000), JoinSet::new());
+    if has_backup_faults {
+        backup_faults.spawn(inject_repository_faults(cluster.clone(), fault_duration));
+        if has_history {
+            backup_faults.spawn(inject_wall_clock_errors(cluster.clone(), fault_duration));
+        }
+    }
+    inject_faults(&workload, fault_duration).await?;
+    drop(clients);
     let end_time = Instant::now();
+    backup_faults.join_all().await;
+    drop(tasks);
 
     check_liveness(&workload).await?;
     workload.finish_splits().await?;
@@ -627,11 +642,14 @@ pub async fn run_snapshot_scenario(random: Random, seed: u64) -> Result<usize> {
     if let Some(start) = history_start {
         for _ in 0..RESTORED_TIME_COUNT {
             let time = start + (end_time - start).mul_f64(random.draw_value(0.0..1.0));
-            let name = operator.restore_time(time).await?;
-            operator.check_and_delete_copy(&name).await?;
+            match operator.restore_time(time).await {
+                // A coordinator has failed before it could compare its clock with the store's.
+                Err(error) if has_backup_faults && error.to_string().contains("is ambiguous") => {}
+                result => operator.check_and_delete_copy(&result?).await?,
+            }
         }
     }
-    if seed % 8 < 2 {
+    if seed % 8 < 2 || has_backup_faults {
         operator.check_garbage_collection().await?;
         operator.check_all_copies().await?;
     }

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::checker::{PartTimes, record_part_times};
 use crate::object_loss::HAS_LOST_TABLE_FILE;
-use crate::process::Process;
+use crate::process::{Process, convert_to_wall_micros};
 use crate::random::Random;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -511,11 +511,15 @@ impl ObjectStore for Client {
             .send_request(Method::Get, (location.as_ref().to_owned(), 0), find_object)
             .await?;
         let start_time = self.store.start_time;
+        let mut micros =
+            convert_to_wall_micros(start_time, modification_time.unwrap_or(start_time));
+        // A coordinator compares its clock with this time, of which a real store has whole seconds.
+        if location.as_ref() == "cluster/clock" {
+            micros -= micros % 1_000_000;
+        }
         Ok(GetResult {
             meta: ObjectMeta {
-                last_modified: (UNIX_EPOCH
-                    + (modification_time.unwrap_or(start_time) - start_time))
-                    .into(),
+                last_modified: (UNIX_EPOCH + Duration::from_micros(micros)).into(),
                 ..describe_object(location.clone(), &content, Some(compute_e_tag(&content)))
             },
             range: 0..content.len() as u64,

@@ -4,15 +4,19 @@
 
 **Cause.** The conversion took the last reading that was not after the time, although that clock had never shown the time.
 
-**Fix.** It takes the last reading whose clock has shown the time. Preferring any reading whose range contains the time is wrong: an election makes the cluster clock skip ahead, so with right clocks a time in a later outage would
-fall into the skipped range and lose writes. So does a correction of a running clock, which the cluster clock follows. The measured intervals of [clock-ahead-deletes-history](clock-ahead-deletes-history.md) tell
-measured ranges from skipped ones. The unmeasured end of a term counts if the next clock is over 30 s behind, which elections do not explain.
+**Failed attempts.** Four fixes ranked the readings: the last clock that had shown the time, measured ranges before unmeasured ones, a limit of 30 s for elections, and the end of an outage. One
+[regressed](restore-to-outage-omits-writes.md), and three cases remained. No ranking can work. "A clock was ahead, and an outage followed its correction" leaves the same readings as "a clock was behind, and an outage followed
+that", and the two need [opposite answers](restore-to-outage-uses-fast-clock.md). Refusing every such time would be exact, but a clock that is behind for a second would make the preceding minutes unrestorable.
 
-That left errors of up to 30 s, because the catalog's measurement can be a minute old. So each lease renewal now stores the end of the last measured interval, and the next coordinator copies it into the catalog.
-A measured range also takes precedence over a later unmeasured one, which includes the outage after its term.
+**Fix.** The missing information is a third clock. For each [measured interval](clock-ahead-deletes-history.md), the coordinator compares its wall clock with the modification time of an object that it writes. Each renewal stores the end of the
+interval. `catalog/timeline.rs` has the rule: a clock is wrong if it contradicts one that agrees with the store, and then gets the store's times. A time is converted only if its lower and upper bounds agree. Otherwise the 400 names
+the nearest times that are. With right clocks nothing contradicts, so a wrong store clock cannot affect a restore. The intervals that were estimated from the readings of cluster version 4 are gone.
 
-**Tests.** `wall_clock_that_was_behind_adds_no_later_write` and `wall_clock_that_was_slightly_behind_adds_no_later_write`, with the seeded defects `measured-interval-not-renewed` and `unmeasured-time-outranks-measured`.
+**Tests.** A model with true time in `catalog/timeline/tests.rs`; `wall_clock_that_was_behind_adds_no_later_write`, the two `outage_` tests and `copies_hold_under_faults_of_the_repository_and_the_wall_clocks`; the seeded defects
+`measured-interval-not-renewed` and `contradicted-clock-trusted`.
 
-**Cost.** With a history, each election writes the catalog once more, and the lease record grows by about 100 bytes.
+**Cost.** With a history, each election or clock step takes one PUT, one GET and one more catalog write, and the lease record grows by about 100 bytes. Times within a corrected span have the error of the comparison, about half a second.
 
-**Remains.** It needs cluster version 5. A time between one coordinator's last renewal and the next election is converted by the next coordinator's clock, if that is at most 30 s behind. A time that the clock has shown twice means the second one.
+**Remains.** It needs cluster version 5. A wrong clock that no retained right one contradicts still defines the time: one that is still ahead, or one whose error is shorter than the adjacent outage. Trusting the store there would let a
+wrong store clock alter restores of a cluster with right clocks.
+A node whose wall clock steps backward while its monotonic clock is stopped cannot notice the stop, and can give a write the timestamp of its start. The random simulation found that, and now leaves it out.

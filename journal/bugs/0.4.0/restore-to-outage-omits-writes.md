@@ -11,7 +11,7 @@ Later right readings normally outrank it. But the cluster clock is now ahead of 
 `micros > next.cluster_micros`, and the stale candidate takes precedence over `passing_micros`, which is right. The same happens if the right reading's range is `Skipped`.
 The condition `lag_micros > MAX_ELECTION_JUMP_MICROS` admits such a candidate too. It is older than e96bdd1c.
 
-**Fix.** An unmeasured range stands for an outage only until a later reading's wall time lies within it.
+**Fix.** An unmeasured range stands for an outage only until a later reading's wall time lies within it. That left two related cases, and a [redesign](restore-after-clock-correction.md) has replaced it.
 
 **Rejected.** Dropping the candidate for every later reading that is not after the requested time would trust a clock that was behind, and bring back [its bug](restore-after-clock-correction.md).
 

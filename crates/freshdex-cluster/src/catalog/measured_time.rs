@@ -5,14 +5,14 @@
 //! intervals, and each lease renewal stores the current end of the last one. The time since a failed coordinator's last renewal
 //! does not count, so a history can expire late but never early.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
-use freshdex_core::schema::encoding::is_default;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
-use super::wall_clock::{ClockReading, WallClock};
+use super::wall_clock::ClockReading;
 
 /// An interval ends once two of the clocks have advanced by amounts that differ this much.
 const MAX_DIVERGENCE_MICROS: i64 = 500_000;
@@ -21,20 +21,10 @@ const MAX_DIVERGENCE_MICROS: i64 = 500_000;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Interval {
     start_micros: u64,
-    end_micros: u64,
-    /// The cluster clock has skipped the range since the previous interval. Otherwise that range is only unmeasured.
-    follows_jump: bool,
-    /// Derived from wall readings, without a monotonic clock. It may have lasted less, so it only serves to convert times.
-    #[serde(default, skip_serializing_if = "is_default")]
-    is_estimated: bool,
-}
-
-/// What is known about one value of the cluster clock.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Coverage {
-    Measured,
-    Unmeasured,
-    Skipped,
+    pub(super) end_micros: u64,
+    /// How far the wall clock was ahead of the store's, once the coordinator has compared them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) store_lead_micros: Option<i64>,
 }
 
 /// The measured intervals, oldest first.
@@ -56,8 +46,7 @@ impl MeasuredTime {
     /// Returns the last timestamp after which at least `age` has been measured.
     pub(crate) fn find_timestamp(&self, age: Duration) -> Option<Timestamp> {
         let mut remaining_micros = age.as_micros() as u64;
-        let intervals = self.0.iter().filter(|interval| !interval.is_estimated);
-        intervals.rev().find_map(|interval| {
+        self.0.iter().rev().find_map(|interval| {
             let length_micros = interval.end_micros - interval.start_micros;
             if remaining_micros <= length_micros {
                 return Some(Timestamp::end_of_micros(
@@ -69,27 +58,23 @@ impl MeasuredTime {
         })
     }
 
-    pub(super) fn get_coverage(&self, micros: u64) -> Coverage {
-        let position = self.0.partition_point(|other| other.end_micros < micros);
-        match self.0.get(position) {
-            Some(next) if next.start_micros <= micros => Coverage::Measured,
-            Some(next) if next.follows_jump => Coverage::Skipped,
-            _ => Coverage::Unmeasured,
-        }
+    pub(super) fn list_starts(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|interval| interval.start_micros)
     }
 
-    /// Returns the end of the last interval before `micros`.
-    pub(super) fn find_previous_end(&self, micros: u64) -> Option<u64> {
-        let position = self.0.partition_point(|other| other.end_micros < micros);
-        Some(self.0[..position].last()?.end_micros)
+    /// Returns the interval in which the cluster clock read `micros`.
+    pub(super) fn find_interval(&self, micros: u64) -> Option<&Interval> {
+        let count = self.0.partition_point(|other| other.start_micros <= micros);
+        // The end follows the slowest of the clocks.
+        (self.0[..count].last())
+            .filter(|last| micros <= last.end_micros + MAX_DIVERGENCE_MICROS as u64)
     }
 
-    fn start_interval(&mut self, start_micros: u64, follows_jump: bool) {
+    fn start_interval(&mut self, start_micros: u64) {
         self.0.push(Interval {
             start_micros,
             end_micros: start_micros,
-            follows_jump,
-            is_estimated: false,
+            store_lead_micros: None,
         });
     }
 }
@@ -101,15 +86,15 @@ pub(crate) struct TimeMeter {
     origin: (ClockReading, Time),
     /// The monotonic time of the last export, or `None` if the next one is due.
     export_time: Option<Time>,
+    /// Receives the `store_lead_micros` of the last interval.
+    store_lead: Arc<OnceLock<i64>>,
 }
 
 impl TimeMeter {
-    /// Below cluster version 5 nothing is `stored`, and the earlier intervals are estimated from the readings of `wall_clock`.
-    /// `renewed_interval` is from the lease record.
+    /// Below cluster version 5 nothing is `stored`. `renewed_interval` is from the lease record.
     pub(crate) fn new(
         stored: &MeasuredTime,
         renewed_interval: Option<Interval>,
-        wall_clock: &WallClock,
         reading: ClockReading,
         now: Time,
     ) -> Self {
@@ -118,28 +103,13 @@ impl TimeMeter {
             measured.0.pop();
             measured.0.push(interval);
         }
-        if stored.is_empty() {
-            let readings = wall_clock.list_readings();
-            for (start, end) in readings
-                .iter()
-                .zip(readings.iter().chain([&reading]).skip(1))
-            {
-                let length_micros = (end.wall_micros.saturating_sub(start.wall_micros))
-                    .min(end.cluster_micros.saturating_sub(start.cluster_micros));
-                measured.0.push(Interval {
-                    start_micros: start.cluster_micros,
-                    end_micros: start.cluster_micros + length_micros,
-                    follows_jump: true,
-                    is_estimated: true,
-                });
-            }
-        }
-        measured.start_interval(reading.cluster_micros, stored.is_empty());
+        measured.start_interval(reading.cluster_micros);
         Self {
             measured,
             origin: (reading, now),
             // A lease record can extend only an interval that the catalog has.
             export_time: None,
+            store_lead: Arc::default(),
         }
     }
 
@@ -153,12 +123,22 @@ impl TimeMeter {
         elapsed_micros.sort();
         let [lowest_micros, _, highest_micros] = elapsed_micros;
         if highest_micros - lowest_micros > MAX_DIVERGENCE_MICROS {
-            self.measured.start_interval(reading.cluster_micros, true);
+            self.measured.start_interval(reading.cluster_micros);
             (self.origin, self.export_time) = ((reading, now), None);
+            self.store_lead = Arc::default();
         } else if let Some(last) = self.measured.0.last_mut() {
             last.end_micros =
                 (last.end_micros).max(last.start_micros.saturating_add_signed(lowest_micros));
+            if last.store_lead_micros.as_ref() != self.store_lead.get() {
+                (last.store_lead_micros, self.export_time) = (self.store_lead.get().copied(), None);
+            }
         }
+    }
+
+    /// Returns where to put the lead over the store's clock, unless the current interval has one or awaits one.
+    pub(crate) fn start_comparison(&self) -> Option<Arc<OnceLock<i64>>> {
+        (self.store_lead.get().is_none() && Arc::strong_count(&self.store_lead) == 1)
+            .then(|| self.store_lead.clone())
     }
 
     pub(crate) fn get_measured_time(&self) -> &MeasuredTime {
@@ -167,6 +147,11 @@ impl TimeMeter {
 
     pub(crate) fn get_current_interval(&self) -> Option<Interval> {
         self.measured.0.last().copied()
+    }
+
+    /// Returns whether the last export lacks more than the end of the current interval.
+    pub(crate) fn has_unexported_change(&self) -> bool {
+        self.export_time.is_none()
     }
 
     pub(crate) fn is_export_due(&self, now: Time, interval: Duration) -> bool {

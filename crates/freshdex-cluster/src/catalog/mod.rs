@@ -10,6 +10,7 @@ mod progress;
 pub(crate) mod retention;
 mod split;
 mod state;
+pub(crate) mod timeline;
 pub(crate) mod wall_clock;
 
 pub(crate) use self::format::{LeaseRecord, StateReference, StoredNode};

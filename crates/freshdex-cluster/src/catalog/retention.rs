@@ -16,6 +16,7 @@ use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::measured_time::MeasuredTime;
+use super::timeline::Timeline;
 use super::wall_clock::WallClock;
 use super::{ClusterState, ShardKey};
 
@@ -206,6 +207,10 @@ impl RetainedIndex {
 impl Retention {
     pub(crate) fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub(crate) fn create_timeline(&self) -> Timeline {
+        Timeline::new(&self.wall_clock, &self.measured_time)
     }
 
     pub(crate) fn find_repository(&self, name: &str) -> Result<&Repository> {

@@ -2,6 +2,8 @@
 //!
 //! A deleted index with a window keeps its owners, without a name, until they have flushed their last batches.
 
+mod clock_readings;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,9 +13,8 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Timestamp};
 
 use super::Coordinator;
 use crate::catalog::Split;
-use crate::catalog::measured_time::{MeasuredTime, TimeMeter};
+use crate::catalog::measured_time::MeasuredTime;
 use crate::catalog::retention::Window;
-use crate::catalog::wall_clock::ClockReading;
 
 /// Beyond this count, a window without deltas forgets a definition to which the next one has only added fields.
 const MAX_REPLACED_VERSION_COUNT: usize = 16;
@@ -238,23 +239,6 @@ impl Coordinator {
         Ok(())
     }
 
-    fn read_clocks(&self) -> ClockReading {
-        ClockReading {
-            wall_micros: self.host.runtime.get_wall_clock_micros(),
-            cluster_micros: self.clock_timestamp.to_micros(),
-        }
-    }
-
-    pub(super) fn record_clock_reading(&mut self) {
-        if self.state.retention.list_windows().next().is_none() {
-            return;
-        }
-        let reading = self.read_clocks();
-        if self.state.retention.wall_clock.needs_reading(reading) {
-            self.edit_retention().wall_clock.add_reading(reading);
-        }
-    }
-
     /// Returns whether each process that can still commit a manifest of `index_ids` knows `revision`.
     fn is_known_to_owners(
         &self,
@@ -314,22 +298,11 @@ impl Coordinator {
     /// Advances all windows together and stores the measured time, once one of them is a step behind.
     fn advance_windows(&mut self) {
         let retention = self.state.retention.clone();
-        let Some(oldest_start) = retention.list_windows().map(|(_, other)| other.start).min()
-        else {
-            return self.time_meter = None;
+        let (now, has_version_5) = (self.host.runtime.get_time(), self.has_version_5());
+        let oldest_start = retention.list_windows().map(|(_, other)| other.start).min();
+        let Some((oldest_start, meter)) = oldest_start.zip(self.time_meter.as_mut()) else {
+            return;
         };
-        let (reading, now) = (self.read_clocks(), self.host.runtime.get_time());
-        let has_version_5 = self.has_version_5();
-        let meter = self.time_meter.get_or_insert_with(|| {
-            TimeMeter::new(
-                &retention.measured_time,
-                self.renewal.get_durable().record.value.measured_interval,
-                &retention.wall_clock,
-                reading,
-                now,
-            )
-        });
-        meter.add_reading(reading, now);
         let get_start = |measured: &MeasuredTime, window: &Window| {
             (measured.find_timestamp(window.duration))
                 .map_or(window.start, |start| start.max(window.start))

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::Gateway;
 use crate::catalog::retention::{RestoreSource, Window};
+use crate::catalog::timeline::{AmbiguousTime, Timeline};
 use crate::catalog::{ClusterState, ShardKey};
 use crate::replica::requests::MaintenanceGoal;
 use crate::replica::storage::history::list_history;
@@ -33,14 +34,13 @@ fn list_started_windows(state: &ClusterState) -> impl Iterator<Item = (IndexId, 
     (state.retention.list_windows()).filter(|(_, window)| window.pending_revision.is_none())
 }
 
-fn convert_to_wall_millis(state: &ClusterState, timestamp: Timestamp) -> i64 {
-    let micros = state.retention.wall_clock.convert_to_wall_micros(timestamp);
-    micros.div_ceil(1000) as i64
+fn convert_to_wall_millis(timeline: &Timeline, timestamp: Timestamp) -> i64 {
+    timeline.convert_to_wall_micros(timestamp).div_ceil(1000) as i64
 }
 
 /// Returns the first and the last millisecond of `window`.
-fn get_wall_range(state: &ClusterState, window: &Window) -> (i64, Option<i64>) {
-    let convert_timestamp = |timestamp| convert_to_wall_millis(state, timestamp);
+fn get_wall_range(timeline: &Timeline, window: &Window) -> (i64, Option<i64>) {
+    let convert_timestamp = |timestamp| convert_to_wall_millis(timeline, timestamp);
     (
         convert_timestamp(window.start),
         window.end.map(convert_timestamp),
@@ -48,23 +48,42 @@ fn get_wall_range(state: &ClusterState, window: &Window) -> (i64, Option<i64>) {
 }
 
 /// Returns the time that `window` retains for at least one more step, unless that precedes the measured time.
-fn find_stable_millis(state: &ClusterState, window: &Window) -> Option<i64> {
+fn find_stable_millis(state: &ClusterState, timeline: &Timeline, window: &Window) -> Option<i64> {
     // The stored measurement can be a step old.
     let age = window.duration - (2 * window.get_step()).min(window.duration / 4);
     let timestamp = state.retention.measured_time.find_timestamp(age)?;
     Some(convert_to_wall_millis(
-        state,
+        timeline,
         timestamp.min(window.end.unwrap_or(Timestamp::MAX)),
+    ))
+}
+
+fn create_ambiguity_error(time_millis: i64, nearest: AmbiguousTime) -> Error {
+    let times = [nearest.earlier_micros, nearest.later_micros]
+        .into_iter()
+        .flatten();
+    Error::invalid_request(format!(
+        "[time] {} is ambiguous, because a coordinator's wall clock was wrong; the nearest times that are not: [{}]",
+        format_date(time_millis),
+        Vec::from_iter(times.map(|micros| format_date(micros as i64 / 1000))).join(", ")
     ))
 }
 
 /// Returns the index that had the name at `time_millis`, and the timestamp. After its deletion, that is the highest one.
 fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(IndexId, Timestamp)> {
-    let (retention, time_micros) = (&state.retention, time_millis.max(0) as u64 * 1000);
-    let timestamp =
-        (retention.wall_clock).convert_to_timestamp(time_micros, &retention.measured_time);
     let windows = list_started_windows(state).filter(|(_, window)| window.index_name == name);
     let windows = Vec::from_iter(windows);
+    if windows.is_empty() {
+        let kind = match state.find_index(name) {
+            Some(_) => ErrorKind::InvalidRequest,
+            None => ErrorKind::IndexNotFound,
+        };
+        let message = format!("index [{name}] has no history; see [index.history_retention]");
+        return Err(Error::new(kind, message));
+    }
+    let timeline = state.retention.create_timeline();
+    let timestamp = (timeline.convert_to_timestamp(time_millis.max(0) as u64 * 1000))
+        .map_err(|nearest| create_ambiguity_error(time_millis, nearest))?;
     if let Some((index_id, window)) = windows.iter().rfind(|(_, other)| other.start <= timestamp) {
         match window.end.filter(|end| *end <= timestamp) {
             None => return Ok((*index_id, timestamp)),
@@ -76,16 +95,8 @@ fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(In
             Some(_) => return Ok((*index_id, Timestamp::MAX)),
         }
     }
-    if windows.is_empty() {
-        let kind = match state.find_index(name) {
-            Some(_) => ErrorKind::InvalidRequest,
-            None => ErrorKind::IndexNotFound,
-        };
-        let message = format!("index [{name}] has no history; see [index.history_retention]");
-        return Err(Error::new(kind, message));
-    }
     let describe_window = |(_, window): &(_, &Window)| {
-        let (start, end) = get_wall_range(state, window);
+        let (start, end) = get_wall_range(&timeline, window);
         let end = end.map_or("now".to_owned(), format_date);
         format!("from {} to {end}", format_date(start))
     };
@@ -161,10 +172,11 @@ impl Gateway {
         let sizes = stream::iter(index_ids).map(|id| self.measure_history(state, id));
         let sizes: Vec<_> = sizes.buffered(CONCURRENT_MEASUREMENTS).collect().await;
 
+        let timeline = state.retention.create_timeline();
         let mut statuses = Vec::<HistoryStatus>::new();
         for ((_, window), retained_bytes) in list_started_windows(state).zip(sizes) {
-            let (earliest_millis, latest_millis) = get_wall_range(state, window);
-            let stable_millis = find_stable_millis(state, window).unwrap_or(i64::MIN);
+            let (earliest_millis, latest_millis) = get_wall_range(&timeline, window);
+            let stable_millis = find_stable_millis(state, &timeline, window).unwrap_or(i64::MIN);
             let is_ancestor = |other: &&mut HistoryStatus| {
                 other.index_name == window.index_name
                     && other.latest_millis == Some(earliest_millis)

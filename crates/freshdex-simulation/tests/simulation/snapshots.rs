@@ -34,17 +34,28 @@ const TOPOLOGY: Topology = Topology {
     standby_count: 1,
 };
 
-#[test]
-fn copies_hold_under_random_faults() {
+fn check_random_scenarios(has_backup_faults: bool) {
     let read_count = AtomicUsize::new(0);
     // The default does not depend on the core count, so every machine runs the same seeds.
     let seed_count = (read_configured_seed_count().unwrap_or(0) / 20).max(32);
     assert_seeds_pass(seed_count, |seed| {
-        let count = run_long_simulation(seed, |random| run_snapshot_scenario(random, seed))?;
+        let count = run_long_simulation(seed, |random| {
+            run_snapshot_scenario(random, seed, has_backup_faults)
+        })?;
         read_count.fetch_add(count, Relaxed);
         Ok(())
     });
     assert!(read_count.into_inner() > 10 * seed_count as usize);
+}
+
+#[test]
+fn copies_hold_under_random_faults() {
+    check_random_scenarios(false);
+}
+
+#[test]
+fn copies_hold_under_faults_of_the_repository_and_the_wall_clocks() {
+    check_random_scenarios(true);
 }
 
 /// Writes to the original, replaces its files, and gives its collectors time to delete them.

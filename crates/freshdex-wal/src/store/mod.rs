@@ -363,7 +363,7 @@ impl Store {
     }
 
     /// Returns when an object was written, by the store's clock.
-    pub(crate) async fn get_modification_time(&self, path: &str) -> Option<SystemTime> {
+    pub async fn get_modification_time(&self, path: &str) -> Option<SystemTime> {
         let attempt = || self.start_get(path).err_into();
         let read = self.run_read(StoreOperation::Get, path, self.get_schedule(0), attempt);
         Some(read.await?.meta.last_modified.into())

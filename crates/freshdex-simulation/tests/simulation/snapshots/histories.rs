@@ -92,6 +92,45 @@ fn wall_clock_that_was_slightly_behind_adds_no_later_write() {
     check_restore_after_wall_clock_error(-20, 30 * SECOND);
 }
 
+/// Each of `terms` has the outage before it and the error of its clocks, in seconds, and writes for about 4 s.
+/// Checks a restore to every fourth second.
+fn check_restores_across_terms(terms: &[(u32, i64)]) {
+    run_with_operator(2, async |_, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        operator.set_history_retention("1h").await?;
+        let mut time = Instant::now() + SECOND;
+        for &(outage_seconds, error_seconds) in [(0, 0)].iter().chain(terms) {
+            cluster.kill_all_nodes();
+            sleep(outage_seconds * SECOND).await;
+            set_wall_clock_error(cluster, error_seconds, true).await?;
+            let clients = workload.start_clients(1, 250);
+            sleep(3 * SECOND).await;
+            drop(clients);
+            sleep(SECOND).await;
+        }
+        let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
+        let end_time = Instant::now();
+        while time < end_time {
+            let name = operator.restore_time(time).await?;
+            operator.check_and_delete_copy(&name).await?;
+            time += 4 * SECOND;
+        }
+        workload.check_with_receipts(&receipts)
+    });
+}
+
+#[test]
+fn outage_before_a_clock_that_was_behind_has_no_later_write() {
+    check_restores_across_terms(&[(17, -600), (0, 0)]);
+    check_restores_across_terms(&[(5, -28), (0, 0)]);
+}
+
+#[test]
+fn outage_after_a_clock_that_was_ahead_has_all_earlier_writes() {
+    check_restores_across_terms(&[(0, 45), (0, 0), (45, 0)]);
+    check_restores_across_terms(&[(0, 600), (0, 0), (15, 0)]);
+}
+
 /// The isolated node is the gateway and the owner of the write, and its successor replays the prepare.
 #[test]
 fn node_that_missed_an_election_adds_no_later_write() {
