@@ -136,7 +136,6 @@ class RestoreTest(ClusterTest):
         cluster.fetch_json("POST", "/_freshdex/restore/shop/copy", {"time": time_text})
         check_promise(cluster.read_row_ids("copy"), set(range(10)))
 
-    @expect_failure
     @repeat_test
     def test_clock_that_is_behind_after_an_outage_adds_no_write_to_a_restore(self) -> None:
         cluster = self.start_cluster()

@@ -86,7 +86,7 @@ async fn delete_unused_objects(
         let mut objects = store
             .list_objects(&format!("{INDEXES_DIRECTORY}/{ancestor_id}"))
             .await;
-        used_paths.extend(list_retired_paths(store, state, *ancestor_id).await?);
+        used_paths.extend(list_retired_paths(store, state, *ancestor_id, &objects).await?);
         // A segment in a seal's place does that seal's job, and may hold writes that the index lacks.
         for (key, ends) in &ancestor_ends {
             if key.index_id != *ancestor_id {

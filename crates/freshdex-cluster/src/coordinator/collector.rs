@@ -162,7 +162,7 @@ async fn delete_indexes(store: Store, state: Arc<ClusterState>) {
         .filter(is_deleted)
     {
         let objects = store.list_objects(&get_index_directory(index_id)).await;
-        match list_retired_paths(&store, &state, index_id).await {
+        match list_retired_paths(&store, &state, index_id, &objects).await {
             Ok(used_paths) => {
                 let paths = objects.into_iter().map(|(path, _)| path);
                 let paths = Vec::from_iter(paths.filter(|path| !used_paths.contains(path)));

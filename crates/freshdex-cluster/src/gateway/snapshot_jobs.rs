@@ -29,6 +29,8 @@ const CONCURRENT_INDEXES: usize = 16;
 const CONCURRENT_SHARDS: usize = 8;
 /// A snapshot or a deletion fails once its attempts have made no progress for this long, for example because a shard is red.
 const FAILURE_TIMEOUT: Duration = Duration::from_mins(2);
+/// An attempt can also take that long because the cluster's store is unavailable, so single errors do not count.
+const MIN_FAILURE_COUNT: u32 = 5;
 /// The PUTs of a cancelled copy can arrive for this long.
 const DELETION_DELAY: Duration = Duration::from_secs(30);
 
@@ -80,8 +82,9 @@ impl Gateway {
             self.runtime.sleep(DELETION_DELAY).await;
         }
         let (progress, mut success_time) = (CopyProgress::default(), self.runtime.get_time());
+        let mut failure_count = 0;
         loop {
-            let state = self.endpoint.state.load_full();
+            let (state, start_time) = (self.endpoint.state.load_full(), self.runtime.get_time());
             let result = match job {
                 Job::PinSnapshot(id) => self.pin_snapshot(&state, id, &mut success_time).await,
                 Job::CopySnapshot(id) => self.copy_snapshot(&state, id, &progress).await,
@@ -89,18 +92,23 @@ impl Gateway {
                 Job::FinishDeletion(token) => self.finish_deletion(&state, token).await,
             };
             let progress_time = success_time.max(progress.get_last_time());
+            failure_count = match result.is_ok() || progress_time > start_time {
+                true => 0,
+                false => failure_count + 1,
+            };
             match result {
                 Ok(()) => success_time = self.runtime.get_time(),
-                Err(error)
-                    if self.runtime.get_elapsed(progress_time) >= FAILURE_TIMEOUT
-                        || matches!(
-                            error.kind,
-                            ErrorKind::InvalidRequest | ErrorKind::SnapshotAlreadyExists
-                        ) =>
-                {
-                    self.fail_job(job, error).await
+                Err(error) => {
+                    let is_late = self.runtime.get_elapsed(progress_time) >= FAILURE_TIMEOUT;
+                    let is_permanent = match error.kind {
+                        ErrorKind::InvalidRequest | ErrorKind::SnapshotAlreadyExists => true,
+                        ErrorKind::DeadlineExceeded => is_late,
+                        _ => is_late && failure_count >= MIN_FAILURE_COUNT,
+                    };
+                    if is_permanent {
+                        self.fail_job(job, error).await;
+                    }
                 }
-                Err(_) => {}
             }
             let delay = match job {
                 Job::PinSnapshot(_) => POLL_INTERVAL / 2,

@@ -319,7 +319,8 @@ impl Store {
         self.runtime.get_time() + transfer_time
     }
 
-    fn route_path(&self, path: &str) -> usize {
+    /// Returns the position of the endpoint that holds `path`.
+    pub fn route_path(&self, path: &str) -> usize {
         crc32fast::hash(path.as_bytes()) as usize % self.endpoints.len()
     }
 

@@ -16,7 +16,8 @@ use freshdex_wal::Store;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ReplicaStorage;
-use super::history::list_history;
+use super::checkpoint::get_checkpoint_directory;
+use super::history::select_history;
 use super::live_objects::LiveObjectMarker;
 use super::manifest::{Manifest, ManifestObject, get_manifest_path};
 use crate::catalog::retention::RetainedIndex;
@@ -97,11 +98,12 @@ async fn list_dependent_paths(
 }
 
 /// Returns the live objects in the directory of an index that has been deleted or split, except those that only a
-/// descendant without retention needs.
+/// descendant without retention needs. `listing` has the objects that the caller may delete.
 pub(crate) async fn list_retired_paths(
     store: &Store,
     state: &ClusterState,
     index_id: IndexId,
+    listing: &[(String, u64)],
 ) -> Result<BTreeSet<String>> {
     let mut paths = list_dependent_paths(store, state, index_id, |count| 0..count).await?;
     let Some(index) = state.retention.indexes.get(&index_id) else {
@@ -113,8 +115,27 @@ pub(crate) async fn list_retired_paths(
         let points = manifest.list_retained_points(state, key);
         let marker = LiveObjectMarker::new(store, key);
         paths.extend(marker.mark_restore_points(&manifest, &points).await?);
-        let history = list_history(store, key).await.into_iter();
-        let history = history.filter(|object| object.is_retained(&points));
+        // An owner that has missed the retirement can still commit a freeze, which adds history and checkpoints.
+        let may_advance = index.window.is_some();
+        let prefix = format!("{}/", get_checkpoint_directory(key));
+        let is_late_checkpoint = |path: &&String| {
+            let name = path
+                .strip_prefix(&prefix)
+                .and_then(|name| name.split_once('-'));
+            may_advance
+                && name.and_then(|(_, revision)| revision.parse().ok()) >= Some(manifest.revision)
+        };
+        paths.extend(
+            listing
+                .iter()
+                .map(|(path, _)| path)
+                .filter(is_late_checkpoint)
+                .cloned(),
+        );
+        let history = select_history(listing, key).into_iter().filter(|object| {
+            object.is_retained(&points)
+                || (may_advance && object.end > manifest.table.get_flushed_timestamp())
+        });
         paths.extend(history.map(|object| object.path));
         paths.insert(get_manifest_path(key));
     }

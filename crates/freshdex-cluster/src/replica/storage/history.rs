@@ -38,25 +38,30 @@ pub(crate) struct HistoryObject {
     pub path: String,
     pub size_bytes: u64,
     start: Timestamp,
-    end: Timestamp,
+    pub end: Timestamp,
 }
 
 pub(crate) fn get_history_directory(key: ShardKey) -> String {
     format!("{}/history", key.to_directory())
 }
 
-pub(crate) async fn list_history(store: &Store, key: ShardKey) -> Vec<HistoryObject> {
-    let parse_object = |(path, size_bytes): (String, u64)| {
-        let (start, end) = path.rsplit('/').next()?.split_once('-')?;
+/// Returns the history objects of the shard `key` among the paths and sizes in `listing`.
+pub(crate) fn select_history(listing: &[(String, u64)], key: ShardKey) -> Vec<HistoryObject> {
+    let prefix = format!("{}/", get_history_directory(key));
+    let parse_object = |(path, size_bytes): &(String, u64)| {
+        let (start, end) = path.strip_prefix(&prefix)?.split_once('-')?;
         Some(HistoryObject {
             start: Timestamp(start.parse().ok()?),
             end: Timestamp(end.parse().ok()?),
-            path,
-            size_bytes,
+            path: path.clone(),
+            size_bytes: *size_bytes,
         })
     };
-    let objects = store.list_objects(&get_history_directory(key)).await;
-    objects.into_iter().filter_map(parse_object).collect()
+    listing.iter().filter_map(parse_object).collect()
+}
+
+pub(crate) async fn list_history(store: &Store, key: ShardKey) -> Vec<HistoryObject> {
+    select_history(&store.list_objects(&get_history_directory(key)).await, key)
 }
 
 /// Returns consecutive objects with the batches of the shard `key` that follow the checkpoint of `point`.

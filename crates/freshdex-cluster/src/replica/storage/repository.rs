@@ -7,10 +7,11 @@
 //! it. A snapshot is completed only in an index that still names the files it reuses, so garbage is never named again.
 
 pub(crate) mod copier;
+mod endpoints;
 pub(crate) mod layout;
 pub(super) mod timed_store;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use freshdex_core::snapshot::{RepositoryLocation, SnapshotDescription};
@@ -40,6 +41,7 @@ use crate::config::NodeConfig;
 use crate::replica::ReplicaHost;
 
 const INDEX_PATH: &str = "index";
+const MAX_DELETED_ID_COUNT: usize = 1000;
 /// The chunks of all copies of a node have at most this size in memory.
 const MAX_COPY_MEMORY_BYTES: u64 = 512 << 20;
 
@@ -51,6 +53,9 @@ struct RepositoryIndex {
     /// Grows with every write, so that no two versions have the same content or ETag.
     revision: u64,
     snapshots: BTreeMap<u64, IndexEntry>,
+    /// The last deleted snapshots, oldest first. A copy that has missed its deletion must not add its entry again.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    deleted_ids: VecDeque<u64>,
 }
 
 impl Record for RepositoryIndex {
@@ -122,19 +127,16 @@ pub(crate) struct ExternalRepository {
 
 impl ReplicaHost {
     pub(super) fn create_timed_store(&self, store: &Store) -> TimedStore {
-        TimedStore::new(store, &self.runtime, "the cluster's store".to_owned())
+        TimedStore::new(store, &self.runtime, None)
     }
 
     pub(crate) fn open_repository(
         &self,
         location: &RepositoryLocation,
     ) -> Result<ExternalRepository> {
-        let (store, description) = (
-            (self.repository_opener)(&location.url)?,
-            format!("repository {}", location.url),
-        );
+        let store = (self.repository_opener)(&location.url)?;
         Ok(ExternalRepository {
-            store: TimedStore::new(&store, &self.runtime, description),
+            store: TimedStore::new(&store, &self.runtime, Some(location.url.clone())),
             cluster_store: self.create_timed_store(&self.transfer_store.without_tracking()),
             runtime: self.runtime.clone(),
             location: location.clone(),
@@ -235,10 +237,13 @@ impl ExternalRepository {
     ) -> Result<()> {
         let (snapshot_id, directory) = (description.id, get_snapshot_directory(description.id));
         let create_deletion_error = || Error::invalid_request("the snapshot was deleted");
+        self.check_endpoints(false).await?;
         let has_objects = !self.store.list_objects(&directory).await?.is_empty();
         let add_entry = |index: &mut RepositoryIndex| {
-            // Another cluster has deleted the entry, and may still be deleting the objects.
-            if has_objects && !index.snapshots.contains_key(&snapshot_id) {
+            // Release 0.3.0 records no deleted ids.
+            if index.deleted_ids.contains(&snapshot_id)
+                || (has_objects && !index.snapshots.contains_key(&snapshot_id))
+            {
                 return Err(create_deletion_error());
             }
             index.snapshots.retain(|id, _| !deleted_ids.contains(id));
@@ -253,6 +258,7 @@ impl ExternalRepository {
             Ok(())
         };
         self.update_index(add_entry).await?;
+        self.check_endpoints(true).await?;
         loop {
             let (mut index, version) = self.read_index().await?;
             let mut known_ids = BTreeMap::<_, BTreeSet<_>>::new();
@@ -341,6 +347,11 @@ impl ExternalRepository {
     pub(crate) async fn delete_snapshots(&self, snapshot_ids: &[u64]) -> Result<()> {
         let remove_entries = |index: &mut RepositoryIndex| {
             index.snapshots.retain(|id, _| !snapshot_ids.contains(id));
+            index.deleted_ids.retain(|id| !snapshot_ids.contains(id));
+            index.deleted_ids.extend(snapshot_ids);
+            index
+                .deleted_ids
+                .drain(..index.deleted_ids.len().saturating_sub(MAX_DELETED_ID_COUNT));
             Ok(())
         };
         self.update_index(remove_entries).await
@@ -349,14 +360,24 @@ impl ExternalRepository {
     /// Deletes the objects that no snapshot needs.
     pub(crate) async fn collect_garbage(&self) -> Result<()> {
         let mut paths = list_owned_paths(&self.store).await?;
-        let mut index = self.read_index().await?.0;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        self.check_endpoints(false).await?;
+        // The paths prove that there is an index, whatever a later request answers.
+        let read_existing_index = || async {
+            let path = format!("{}/{INDEX_PATH}", self.location.url);
+            let stored = self.store.get_record::<RepositoryIndex>(INDEX_PATH).await?;
+            Ok::<_, Error>(stored.ok_or_else(|| create_missing_error(&path))?.value)
+        };
+        let mut index = read_existing_index().await?;
         let live_paths = loop {
             let error = match self.list_live_paths(&index).await {
                 Ok(live_paths) => break live_paths,
                 Err(error) => error,
             };
             // A concurrent deletion may have removed a descriptor.
-            let previous = std::mem::replace(&mut index, self.read_index().await?.0);
+            let previous = std::mem::replace(&mut index, read_existing_index().await?);
             if (previous.snapshots.keys()).all(|id| index.snapshots.contains_key(id)) {
                 return Err(error);
             }

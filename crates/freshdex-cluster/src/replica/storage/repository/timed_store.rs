@@ -26,21 +26,38 @@ const MAX_DELETED_KEY_COUNT: usize = 1000;
 pub(in crate::replica::storage) struct TimedStore {
     store: Store,
     runtime: Runtime,
-    /// Names the store in errors.
-    description: String,
+    /// `None` for the cluster's own store, whose outages only delay a copy.
+    repository_url: Option<String>,
     last_denial: Arc<Mutex<Option<String>>>,
 }
 
 impl TimedStore {
-    pub fn new(store: &Store, runtime: &Runtime, description: String) -> Self {
+    pub fn new(store: &Store, runtime: &Runtime, repository_url: Option<String>) -> Self {
         let last_denial = Arc::<Mutex<_>>::default();
         let observed = last_denial.clone();
         Self {
             store: store.with_denial_observer(move |message| *observed.lock() = Some(message)),
             runtime: runtime.clone(),
-            description,
+            repository_url,
             last_denial,
         }
+    }
+
+    pub fn split_endpoints(&self) -> Vec<Self> {
+        let wrap_store = |store| Self {
+            store,
+            ..self.clone()
+        };
+        self.store
+            .split_endpoints()
+            .into_iter()
+            .map(wrap_store)
+            .collect()
+    }
+
+    /// Returns the position of the endpoint that holds `path`.
+    pub fn route_path(&self, path: &str) -> usize {
+        self.store.route_path(path)
     }
 
     async fn run_request<T>(
@@ -49,6 +66,9 @@ impl TimedStore {
         path: &str,
         request: impl Future<Output = T>,
     ) -> Result<T> {
+        let Some(url) = &self.repository_url else {
+            return Ok(request.await);
+        };
         let count_failures = || self.store.get_counters().failed_requests.load(Relaxed);
         let (mut duration, mut request) = (Duration::ZERO, Box::pin(request));
         while duration < SILENCE_TIMEOUT {
@@ -68,8 +88,7 @@ impl TimedStore {
             "check that its bucket exists and that the node's credentials allow access".to_owned()
         });
         let message = format!(
-            "{} has not completed a {method} of {path} within {duration:?}: {cause}",
-            self.description
+            "repository {url} has not completed a {method} of {path} within {duration:?}: {cause}"
         );
         Err(Error::new(ErrorKind::DeadlineExceeded, message))
     }
