@@ -4,6 +4,6 @@
 
 **Cause.** Merges for disk space rewrite files that the task's snapshot keeps, so they consume the reserve and free nothing.
 
-**Open.** It did not repeat in later runs of the script and the test, even on unfixed builds, so no fix is confirmed. Deletes are now accepted on a full cache, which may end the stall.
+**Fix.** An owner that cannot free space [accepts deletes](large-bulk-exceeds-cache-forever.md), also the task's. That this ends the stall is inferred: it has not repeated since, but it was rare on unfixed builds too.
 
-**Test.** None. The tester's test depended on timing, and passed with and without the fixes.
+**Test.** `deletes_succeed_on_a_full_cache_while_a_snapshot_is_pinned` in the simulation deletes every second row under a pin. It was not seen failing. The tester's test depended on timing.

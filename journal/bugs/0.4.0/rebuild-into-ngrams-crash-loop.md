@@ -6,8 +6,11 @@
 
 **Fix.** In an index with an expanding analyzer, a step that indexes rows holds one of the node's permits until the pressure includes its output (`replica/step_permits.rs`). That covers repairs and moves too. No step has changed its meaning.
 
-**Test.** `test_rebuild_into_ngrams_fits_memory_with_many_shards`.
+On a node of 512 MiB, whose unflushed writes may take half of the memory, documents of 25 KB still exceeded it in one of four runs, and peaked at 457-463 MiB in the others.
+So on a tight heap such a step also waits for the flushes that are due. Six runs then peaked at 373-417 MiB.
 
-**Cost.** Such steps run on one shard of a node at a time per 2 GiB of memory, and one shard can keep the permit until its pass ends.
+**Tests.** `test_rebuild_into_ngrams_fits_memory_with_many_shards`, and `step_waits_only_for_due_flushes_on_a_tight_heap`.
 
-**Open.** On a node of 512 MiB, whose unflushed writes may take half of the memory, a rebuild of documents of 25 KB exceeded it in one of two runs. Standbys apply the steps of other nodes without a permit.
+**Cost.** Such steps run on one shard of a node at a time per 2 GiB of memory, and one shard can keep the permit until its pass ends. Heavy writes on a tight heap delay them.
+
+**Open.** Standbys apply the steps of other nodes without a permit.

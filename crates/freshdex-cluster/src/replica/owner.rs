@@ -15,6 +15,7 @@ use super::handover::{RecentSegments, SECTION_RETENTION, SEGMENT_RETENTION, TAIL
 use super::log_policy::{LogPolicy, get_deferred_freeze_interval};
 use super::log_pool::PoolMembership;
 use super::segment_upload::store_segment;
+use super::step_permits::waits_for_flushes;
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent, StreamMessage};
 use crate::catalog::ShardKey;
@@ -224,9 +225,19 @@ impl Owner {
         let Some(index) = context.state.indexes.get(&self.events.key.index_id) else {
             return false;
         };
-        let permit =
-            (self.events.host.step_permits).acquire_permit(step, &index.index.definition.schema);
-        permit.map(|permit| self.step_permit = permit).is_ok()
+        let host = &self.events.host;
+        match (host.step_permits).acquire_permit(step, &index.index.definition.schema) {
+            Ok(Some(_))
+                if waits_for_flushes(
+                    &host.config,
+                    host.get_unflushed_bytes(),
+                    host.get_heap_bytes(),
+                ) =>
+            {
+                false
+            }
+            permit => permit.map(|permit| self.step_permit = permit).is_ok(),
+        }
     }
 
     /// Logs a freeze, or else a maintenance step, if one is due. `engine.statistics` must be fresh.

@@ -10,8 +10,22 @@ use freshdex_core::{FieldId, Schema};
 use freshdex_shard::MaintenanceStep;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError};
 
+use super::write_capacity::compute_output_capacity;
+use crate::NodeConfig;
+
 /// A unit of work produces up to two bytes of postings.
 const MAX_ROW_OUTPUT_BYTES: u64 = 2 * MAX_WORK;
+
+/// Returns whether a step with a permit waits for the flushes, which are due from a quarter of the limit on, because the
+/// heap has no room for what admission pressure would let it add.
+pub(super) fn waits_for_flushes(
+    config: &NodeConfig,
+    unflushed_bytes: u64,
+    heap_bytes: u64,
+) -> bool {
+    unflushed_bytes > config.max_unflushed_bytes / 4
+        && compute_output_capacity(config, heap_bytes) < config.max_unflushed_bytes / 2
+}
 
 pub(super) struct StepPermits(Arc<Semaphore>);
 
@@ -42,5 +56,24 @@ impl StepPermits {
         (analyzes_rows && (0..schema.fields.len()).any(is_expanding))
             .then(|| self.0.clone().try_acquire_owned())
             .transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_waits_only_for_due_flushes_on_a_tight_heap() {
+        let config = NodeConfig {
+            max_unflushed_bytes: 256,
+            max_heap_bytes: 1024,
+            ..NodeConfig::default()
+        };
+        let sizes = [(65, 600), (64, 1000), (100, 400)];
+        assert_eq!(
+            sizes.map(|(unflushed, heap)| waits_for_flushes(&config, unflushed, heap)),
+            [true, false, false]
+        );
     }
 }
