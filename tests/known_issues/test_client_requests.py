@@ -8,6 +8,30 @@ from node_test_case import SharedNodeTestCase, list_ids
 from servers import Json
 
 
+class DocumentedRequestTest(SharedNodeTestCase):
+    def test_point_in_time_sorts_by_shard_doc(self) -> None:
+        self.create_index("shop", {"price": "long"}, [{"price": 1}] * 6, shard_count=3)
+        pit_id = self.require_success("POST", "/shop/_search/point_in_time?keep_alive=5m")["pit_id"]
+        for key in ("_shard_doc", {"_shard_doc": {"unmapped_type": "long"}}):
+            body: Json = {"pit": {"id": pit_id}, "size": 3, "sort": ["price", key]}
+            ids = []
+            for _ in range(2):
+                response = self.require_success("POST", "/_search", body)
+                ids += list_ids(response)
+                body["search_after"] = response["hits"]["hits"][-1]["sort"]
+            self.assertEqual(ids, list("012345"))
+
+    def test_update_by_query_replaces_point_and_completion_objects(self) -> None:
+        properties = {"location": {"type": "geo_point"}, "suggestion": {"type": "completion"}}
+        self.require_success("PUT", "/shop", {"mappings": {"dynamic": "strict", "properties": properties}})
+        self.write_rows("shop", [{"location": {"lat": 1, "lon": 2}, "suggestion": {"input": ["old"], "weight": 3}}])
+        values = {"location": {"lat": 5, "lon": 6}, "suggestion": {"input": ["new"]}}
+        for name, value in values.items():
+            script = {"source": f"ctx._source.{name} = params.value", "params": {"value": value}}
+            self.require_success("POST", "/shop/_update_by_query", {"script": script})
+        self.assertEqual(self.require_success("GET", "/shop/_source/0"), values)
+
+
 class FrameworkTest(SharedNodeTestCase):
     def send_search(self, body: Json) -> Json:
         rows = [{"tags": ["new", "H&M"], "title": "cable <5m", "price": "19.99"}, {"tags": ["new", "H"], "price": "30"}]

@@ -64,8 +64,17 @@ impl Script {
 
     /// Returns the only members that the script reads, if each of its valid effects is a patch.
     pub fn list_patched_members(&self, schema: &Schema) -> Option<Vec<String>> {
-        (self.names_only_leaves(schema) && !self.calls_remove)
-            .then(|| self.member_names.iter().cloned().collect())
+        // A patch would merge two objects, where the script replaces one.
+        let takes_objects = |name: &String| {
+            schema.find_field(name).is_some_and(|field_id| {
+                let field = schema.get_field(field_id);
+                field.kind == FieldKind::GeoPoint || field.get_options().completion.is_some()
+            })
+        };
+        (self.names_only_leaves(schema)
+            && !self.calls_remove
+            && !self.member_names.iter().any(takes_objects))
+        .then(|| self.member_names.iter().cloned().collect())
     }
 
     /// Returns the only members that can decide which new fields the script writes, if they are known.

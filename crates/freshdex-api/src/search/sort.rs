@@ -141,7 +141,7 @@ fn parse_sort_key(
         .filter(|&type_name| type_name != "geo_point");
     let target = match name {
         "_score" => SortTarget::Score,
-        "_id" | "_doc" => SortTarget::Key,
+        "_id" | "_doc" | "_shard_doc" => SortTarget::Key,
         "_script" => take_script_sort(&mut options)?,
         _ if let Some(field_id) = unmapped_type.and_then(find_placeholder_id)
             && schema.find_field(name).is_none()
