@@ -48,6 +48,9 @@ def list_nested_requests() -> Iterator[Request]:
         query = {"bool": {"must": {"term": {"variants.color": 0}}, "should": clause}}
         inner_hits = {"_source": False}
         searches.append({"query": create_nested("variants", query, inner_hits=inner_hits), "sort": "_id"})
+    inner = create_nested("variants", {"term": {"variants.color": 1}}, inner_hits={})
+    searches.append({"query": {"function_score": {"functions": [{"filter": inner, "weight": 2}]}}})
+    searches.append({"rescore": {"query": {"rescore_query": inner}}})
     yield from list_index_requests({"variants": variants}, rows, searches)
 
 
@@ -107,6 +110,63 @@ def list_indexed_prefix_requests() -> Iterator[Request]:
     yield from list_index_requests(properties, rows, searches)
 
 
+def list_boolean_requests() -> Iterator[Request]:
+    rows: list[Json] = [
+        {"sale": value, "code": "a"} for value in [True, False, False, [True, False], [True, True], None]
+    ]
+    rows = [row | {"new": key == 1, "hidden": True} for key, row in enumerate(rows)]
+    leaves: list[Json] = [{"term": {field: True}} for field in ["sale", "new", "hidden"]]
+    leaves += [{"terms": {"sale": values}} for values in [[False], [True, False]]]
+    leaves += [{"range": {"sale": bounds}} for bounds in [{"gt": False}, {"gte": False}, {"lte": False}]]
+    leaves += [{"match": {"new": "false"}}, {"query_string": {"query": "sale:true^3 code:a"}}]
+    searches: list[Json] = []
+    for leaf in leaves:
+        searches += [{"query": leaf}, {"query": leaf, "min_score": 0.6, "sort": "_id"}]
+        searches.append({"query": {"bool": {"should": [leaf, {"term": {"new": True}}]}}})
+        searches.append({"rescore": {"query": {"rescore_query": leaf}}})
+    properties = {"sale": "boolean", "new": "boolean", "hidden": {"type": "boolean", "index": False}, "code": "keyword"}
+    yield from list_index_requests(properties, rows, searches)
+
+
+def list_character_class_requests() -> Iterator[Request]:
+    patterns = [
+        r"[1-\w]",
+        r"[\--1]",
+        r"[^\--1]",
+        r"[\w-1]",
+        r"[.-\a]",
+        r"[.-\~]",
+        r"[\d-a]",
+        r"[+-\1]",
+        "[--1]",
+        "[a-c-x]",
+    ]
+    searches = [{"query": {"regexp": {"code": pattern}}} for pattern in patterns]
+    yield from list_index_requests({"code": "keyword"}, [{"code": code} for code in "-.1adx"], searches)
+
+
+def list_completion_gap_requests() -> Iterator[Request]:
+    texts = ["The Beatles", "Beat the drum", "the the end"]
+    rows = [{"name": {"input": text, "weight": weight}} for weight, text in enumerate(texts, 1)]
+    searches: list[Json] = [
+        {"suggest": {"names": {"prefix": prefix, "completion": {"field": "name"}}}}
+        for prefix in ["b", "the b", "beat d", "beat the d", "e", "a e", "a a e"]
+    ]
+    searches.append({"suggest": {"text": {"prefix": "beat", "regex": "e.*", "completion": {"field": "name"}}}})
+    for options in [{}, {"preserve_position_increments": False}, {"preserve_separators": False}]:
+        yield from list_index_requests({"name": {"type": "completion", "analyzer": "stop", **options}}, rows, searches)
+
+
+def list_catch_all_template_requests() -> Iterator[Request]:
+    mappings: list[Json] = [{"type": "{dynamic_type}", "doc_values": False}, {"store": True}, {"type": "keyword"}]
+    for mapping in [*mappings, {"copy_to": "all"}]:
+        yield Request("PUT", PATH, {"mappings": {"dynamic_templates": [{"all": {"match": "*", "mapping": mapping}}]}})
+        yield Request("POST", f"{PATH}/_bulk?refresh=true", [{"index": {"_id": 1}}, {"size": {"name": "large"}}])
+        for field in ["size.name", "all"]:
+            yield Request("POST", f"{PATH}/_count", {"query": {"match": {field: "large"}}})
+        yield Request("DELETE", PATH)
+
+
 def list_rescore_requests() -> Iterator[Request]:
     rows = [{"rating": rating, "tags": [rating % 2, 2]} for rating in range(1, 13)]
     second_query = {"constant_score": {"filter": {"terms": {"rating": [1, 7, 10]}}, "boost": 20}}
@@ -143,6 +203,9 @@ def list_value_requests() -> Iterator[Request]:
     ]
     for field, kind in itertools.product(["price", "weight"], ["stats", "terms", "value_count", "cardinality"]):
         searches.append({"size": 0, "aggs": {"result": {kind: {"field": field, "missing": 0.04}}}})
+    for is_keyed in [True, False]:
+        ranks = {"field": "price", "values": [100, 100], "keyed": is_keyed}
+        searches.append({"size": 0, "aggs": {"ranks": {"percentile_ranks": ranks}}})
     for offset in ["0h", "-1h"]:
         histogram = {"field": "time", "calendar_interval": "day", "time_zone": "America/St_Johns", "offset": offset}
         searches.append({"size": 0, "aggs": {"days": {"date_histogram": histogram}}})
@@ -153,5 +216,9 @@ def list_combination_cases() -> Iterator[Request]:
     yield from list_nested_requests()
     yield from list_term_requests()
     yield from list_indexed_prefix_requests()
+    yield from list_boolean_requests()
+    yield from list_character_class_requests()
+    yield from list_completion_gap_requests()
+    yield from list_catch_all_template_requests()
     yield from list_rescore_requests()
     yield from list_value_requests()

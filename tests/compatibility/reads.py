@@ -71,7 +71,7 @@ class ReadGenerator(StorefrontGenerator, SearchBoxGenerator):
 
     def draw_query_attribute(self) -> str:
         field = self.random.choice(ATTRIBUTE_FIELDS)
-        # Difference "Score of a query on a `boolean`".
+        # combination_cases.py compares the scores of a `boolean`.
         return "price" if field == "active" and self.compares_scores else field
 
     def draw_range(self) -> Json:

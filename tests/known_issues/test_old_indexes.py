@@ -6,7 +6,7 @@ import tempfile
 import zlib
 from pathlib import Path
 
-from cluster_harness import ClusterTest, get_release_binary, require_result
+from cluster_harness import Cluster, ClusterTest, get_release_binary, require_result
 from node_test_case import ENVIRONMENT, NodeTestCase, list_ids, run_node, run_store
 from servers import REPOSITORY_ROOT, Json, wait_until
 
@@ -75,6 +75,28 @@ class OldIndexTest(NodeTestCase):
 
 
 class AnalysisVersionTest(ClusterTest):
+    def upgrade_cluster(self, cluster: Cluster) -> None:
+        cluster.kill_nodes()
+        cluster.restart_nodes()
+        cluster.wait_until_green()
+        require_result(lambda: cluster.fetch_json("GET", "/_freshdex/shards")["cluster_version"] == 5, "version 5")
+
+    def test_completion_drops_leading_gap_until_a_rebuild(self) -> None:
+        def count_options(prefix: str) -> int:
+            body = {"suggest": {"names": {"prefix": prefix, "completion": {"field": "band"}}}}
+            return len(cluster.fetch_json("POST", "/bands/_search", body)["suggest"]["names"][0]["options"])
+
+        cluster = self.create_cluster()
+        cluster.binary = get_release_binary()
+        cluster.start_nodes()
+        cluster.create_index("bands", mappings={"properties": {"band": {"type": "completion", "analyzer": "stop"}}})
+        cluster.write_rows("bands", [0], band="The Beatles")
+        self.upgrade_cluster(cluster)
+        cluster.write_rows("bands", [1], band="The Byrds")
+        self.assertEqual([count_options("b"), count_options("the b")], [2, 2])
+        cluster.fetch_json("POST", "/_freshdex/rebuild/bands", {})
+        self.assertEqual([count_options("b"), count_options("the b")], [0, 2])
+
     def test_danish_field_keeps_its_tokens_until_a_rebuild(self) -> None:
         def list_matches(index_name: str, field: str, word: str) -> list[str]:
             body = {"query": {"match": {field: word}}, "sort": "_id"}
@@ -90,10 +112,7 @@ class AnalysisVersionTest(ClusterTest):
         for name in ("flat", "nested"):
             cluster.write_rows(name, [0], title="a10")
             cluster.write_rows(name, [1], title="a100")
-        cluster.kill_nodes()
-        cluster.restart_nodes()
-        cluster.wait_until_green()
-        require_result(lambda: cluster.fetch_json("GET", "/_freshdex/shards")["cluster_version"] == 5, "version 5")
+        self.upgrade_cluster(cluster)
         for name in ("flat", "nested"):
             cluster.fetch_json("PUT", f"/{name}/_mapping", {"properties": {"brand": danish}})
             cluster.write_rows(name, [2], title="a100", brand="b100")

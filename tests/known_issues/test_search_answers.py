@@ -158,6 +158,16 @@ class RankingTest(AnswerTestCase):
         body = {"query": {"match": {"code": {"query": "ab123", "fuzziness": 1}}}, "sort": ["_score", "_id"]}
         self.check_answer(body, lambda response: list_ids(response)[0], "23")
 
+    def test_phrase_suggester_counts_all_occurrences(self) -> None:
+        # `shirt` occurs 1,068 times, most of them in the first rows.
+        rows = [{"title": "shirt " * 3}] * 256 + [{"title": "shirt"}] * 300 + [{"title": "short"}] * 1200
+        self.create_index("shop", {"title": "text"}, rows)
+        self.check_answer(
+            {"suggest": {"result": {"text": "shurt", "phrase": {"field": "title"}}}},
+            lambda response: [option["text"] for option in response["suggest"]["result"][0]["options"]],
+            ["short", "shirt"],
+        )
+
     def test_template_keeps_disabled_norms(self) -> None:
         mappings = {"properties": {"title": {"type": "text", "norms": False}}}
         template = {"settings": {"number_of_shards": 1}, "mappings": mappings}
@@ -194,7 +204,7 @@ class GlobalStatisticsTest(AnswerTestCase):
 
         rows = [
             {"price": price, "title": create_text(), "brand": create_text(), "code": f"m{generator.randrange(30)}"}
-            | {"reviews": [{"text": create_text()} for _ in range(price % 3)]}
+            | {"is_new": price % 7 == 0, "reviews": [{"text": create_text()} for _ in range(price % 3)]}
             for price in range(60)
         ]
         reviews = {"type": "nested", "properties": {"text": {"type": "text"}}}
@@ -209,6 +219,9 @@ class GlobalStatisticsTest(AnswerTestCase):
 
     def test_dfs_scores_fuzzy_words(self) -> None:
         self.check_scores({"match": {"title": {"query": "red shirt", "fuzziness": 1}}})
+
+    def test_dfs_scores_boolean(self) -> None:
+        self.check_scores({"bool": {"should": [{"term": {"is_new": True}}, {"match": {"title": "red"}}]}})
 
     def test_dfs_scores_phrase_prefix(self) -> None:
         self.check_scores({"match_phrase_prefix": {"title": "red sh"}})

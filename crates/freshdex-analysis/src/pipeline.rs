@@ -180,6 +180,11 @@ impl Pipeline {
         self.position_gap
     }
 
+    /// Returns whether the first token of a text can be at a later position than 0.
+    pub fn may_remove_tokens(&self) -> bool {
+        (self.filters.iter()).any(|(_, filter)| filter.get_kind() > FilterKind::Rewriting)
+    }
+
     /// Returns whether a query treats each path through the tokens as an alternative. Otherwise it ignores position lengths.
     pub fn allows_graph_queries(&self) -> bool {
         (self.filters.iter()).all(|(_, filter)| filter.get_kind() != FilterKind::Overlapping)

@@ -17,7 +17,8 @@ use crate::pipeline::{PatternBudget, Pipeline};
 use crate::predefined::{ANALYZER_NAMES, define_analyzer};
 use crate::work::{MAX_WORK, WorkBudget};
 
-/// The latest version of the components' output. Version 2 corrects the Danish stemmer, and needs cluster version 5.
+/// The latest version of the components' output. Version 2 corrects the Danish stemmer and the keys of completions,
+/// and needs cluster version 5.
 pub const ANALYSIS_VERSION: u32 = 2;
 /// That of an index that has stored no settings. It keeps this version until one of its fields would get other tokens.
 const FIRST_VERSION: u32 = 1;
@@ -109,9 +110,13 @@ impl AnalysisSettings {
         self.0.stored.sections.is_empty()
     }
 
+    pub fn has_latest_version(&self) -> bool {
+        self.0.stored.version == ANALYSIS_VERSION
+    }
+
     /// Returns the same definitions with [`ANALYSIS_VERSION`].
     pub fn get_latest_version(&self) -> &Self {
-        if self.0.stored.version == ANALYSIS_VERSION {
+        if self.has_latest_version() {
             return self;
         }
         self.0.latest_version.get_or_init(|| {

@@ -47,6 +47,7 @@ pub enum Query {
         prefix: String,
     },
     /// A text field contains at least `minimum_match_count` (>= 1) of these analyzed tokens. Scored by BM25.
+    /// From cluster version 5, the field can also be a `boolean`, with the only token `true` or `false`.
     Match {
         field_id: FieldId,
         tokens: Vec<String>,

@@ -305,7 +305,7 @@ impl<'a> TermReader<'a> {
         let occurrence_count = match &self.searcher {
             _ if document_count == 0 => return Ok(()),
             Some(searcher) if self.counts_occurrences => {
-                searcher.estimate_occurrences(term, document_count)?
+                searcher.count_occurrences(term, document_count)?
             }
             _ => document_count,
         };

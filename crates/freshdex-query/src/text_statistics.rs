@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 
 use freshdex_core::query::Query;
 use freshdex_core::query::nested::ChildScoreMode;
+use freshdex_core::schema::FieldKind;
 use freshdex_core::schema::nested::get_values_id;
 use freshdex_core::scoring::{TextStatistics, TokenStatistics};
 use freshdex_core::search::SearchRequest;
@@ -13,7 +14,7 @@ use freshdex_shard::{Snapshot, TextIndex};
 use freshdex_text::TextSearcher;
 
 use crate::aggregation::uses_scores;
-use crate::compile::collect_keyword_statistics;
+use crate::compile::{collect_boolean_statistics, collect_keyword_statistics};
 use crate::context::SearchContext;
 use crate::filter::get_field;
 use crate::nested::open_span_reader;
@@ -67,6 +68,10 @@ fn add_leaf_statistics(
     statistics: &mut TextStatistics,
 ) -> Result<()> {
     let snapshot = context.snapshot;
+    if get_field(snapshot, field_id)?.kind == FieldKind::Boolean {
+        (statistics.0).insert(field_id, collect_boolean_statistics(context, field_id)?);
+        return Ok(());
+    }
     if let Query::Fuzzy(query) = leaf.query
         && get_field(snapshot, field_id)?.is_attribute()
     {

@@ -401,15 +401,24 @@ fn translate_class(
     }
     let start = output.len();
     loop {
-        match characters.next().ok_or(INVALID_PATTERN)? {
-            ']' if output.len() > start => break,
-            '-' if output.ends_with('}') => output.push('-'),
-            '\\' => translate_escape(characters, output)?,
-            // As in Lucene, a range is always case-sensitive.
-            character if output.ends_with('-') || characters.as_str().starts_with('-') => {
-                output.extend(character.escape_unicode())
+        let character = characters.next().ok_or(INVALID_PATTERN)?;
+        let range_end =
+            (characters.as_str().strip_prefix('-')).filter(|rest| !rest.starts_with(']'));
+        match (character, range_end) {
+            (']', _) if output.len() > start => break,
+            // As in Lucene, an escaped character starts no range, and a range is always case-sensitive.
+            ('\\', _) => translate_escape(characters, output)?,
+            (_, Some(rest)) => {
+                *characters = rest.strip_prefix('\\').unwrap_or(rest).chars();
+                let last = characters.next().ok_or(INVALID_PATTERN)?;
+                output.extend(
+                    character
+                        .escape_unicode()
+                        .chain(['-'])
+                        .chain(last.escape_unicode()),
+                );
             }
-            character => syntax.append_cases(character, output),
+            (_, None) => syntax.append_cases(character, output),
         }
     }
     output.push(']');

@@ -96,7 +96,9 @@ impl<'a> QueryParser<'a> {
                             [query] => query,
                             _ => filter,
                         });
+                let inner_hit_count = self.inner_hits.len();
                 filters.push(self.parse_optional_query(filter)?);
+                self.inner_hits.truncate(inner_hit_count);
                 let function = self.take_function(&mut entry)?;
                 entry.check_all_taken()?;
                 functions.push(function.ok_or_else(|| {

@@ -5,6 +5,7 @@
 mod aggregation;
 mod analyzed_query;
 mod attribute_query;
+mod boolean_terms;
 mod common_cursor;
 mod date_math;
 mod fields;

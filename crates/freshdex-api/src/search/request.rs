@@ -84,7 +84,11 @@ pub fn parse_search(
     {
         match key {
             "query" => (search.request.query, phases.hybrid) = queries.parse_root_query(value)?,
-            "rescore" => phases.rescorers = queries.parse_rescorers(value)?,
+            "rescore" => {
+                let inner_hit_count = queries.inner_hits.len();
+                phases.rescorers = queries.parse_rescorers(value)?;
+                queries.inner_hits.truncate(inner_hit_count);
+            }
             "suggest" => {
                 (phases.suggesters, search.format.suggesters) = queries.parse_suggesters(value)?
             }

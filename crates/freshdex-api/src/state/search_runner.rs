@@ -225,13 +225,16 @@ pub async fn parse_body(
     };
     let work =
         move || parse_and_check().map_err(|error| ApiError::with_type("parsing_exception", error));
-    let search = api.body_reader.run_sized_work(size_bytes, work).await?;
+    let mut search = api.body_reader.run_sized_work(size_bytes, work).await?;
     if let Some(feature) = search.request.find_version_5_feature() {
         (api.service.get_cluster_version()).check_feature(ClusterVersion::V5, feature)?;
     }
     match search.version_4_feature {
         Some(_) => Box::pin(resolve_search(api, index, search)).await,
-        None => Ok(search),
+        None => {
+            search.score_boolean_terms(&index.definition.schema, api.service.get_cluster_version());
+            Ok(search)
+        }
     }
 }
 
@@ -247,6 +250,7 @@ pub async fn resolve_search(
             .check_feature(ClusterVersion::V4, feature)?;
     }
     let definition = &index.definition;
+    search.score_boolean_terms(&definition.schema, api.service.get_cluster_version());
     let permission = IndexPermission::get_current();
     let is_other_index = |name: &&String| {
         !(permission.permits_name(name) && definition.list_names().any(|own| own == *name))

@@ -1,5 +1,6 @@
 //! Chooses the mapping of a new field from its first value: type detection and `dynamic_templates`.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
@@ -193,7 +194,7 @@ impl DynamicRules {
                 write_string(&mut quoted_name, name);
                 let escaped_name = String::from_utf8_lossy(&quoted_name[1..quoted_name.len() - 1]);
                 let json = template
-                    .mapping_json
+                    .select_parameters(detected_type)?
                     .replace("{dynamic_type}", detected_type.get_field_type());
                 let placeholder_count = json.matches("{name}").count();
                 if placeholder_count * escaped_name.len() > MAX_MAPPINGS_BYTES {
@@ -280,6 +281,26 @@ impl Schema {
 }
 
 impl DynamicTemplate {
+    /// Returns the mapping for a value of `detected_type`. If the template fits values of every type, an object takes
+    /// only the parameters of an object, as in OpenSearch.
+    fn select_parameters(&self, detected_type: DetectedType) -> Result<Cow<'_, str>> {
+        if detected_type == DetectedType::Object && self.detected_type.is_none() {
+            let mut mapping = JsonValue::parse_text(&self.mapping_json)?;
+            let type_name = mapping
+                .find_member("type")
+                .and_then(JsonValue::get_scalar_text);
+            if type_name.is_none_or(|name| name == "{dynamic_type}")
+                && let JsonValue::Object(members) = &mut mapping
+            {
+                members.retain(|(key, _)| {
+                    matches!(&**key, "type" | "dynamic" | "enabled" | "properties")
+                });
+                return Ok(mapping.to_string().into());
+            }
+        }
+        Ok(self.mapping_json.as_str().into())
+    }
+
     /// Parses `{"<name>": {...}}`.
     fn parse_entry(entry: &JsonValue<'_>, is_declared: bool) -> Result<Self> {
         let mut members = entry.expect_object("dynamic_templates")?;

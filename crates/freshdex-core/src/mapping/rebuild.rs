@@ -156,7 +156,7 @@ impl IndexDefinition {
     fn complete_rebuild(&mut self) -> Result<Option<RebuildOutcome>> {
         let request_json = self.schema.get_pending_mapping().request_json.clone();
         let analysis = &self.schema.get_pending_mapping().analysis;
-        let has_latest_analysis = analysis == analysis.get_latest_version();
+        let has_latest_analysis = analysis.has_latest_version();
         let target = RebuildTarget::new(self, &request_json, has_latest_analysis)?;
         if self.schema.has_pending_fields_of(&target) {
             self.schema.adopt_target(&target)?;

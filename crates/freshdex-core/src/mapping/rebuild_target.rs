@@ -64,6 +64,7 @@ impl<'a> FieldSources<'a> {
             && live_field == *expected
             && self.sources.get(&field_id) == target.sources.get(&target_id)
             && field.list_index_definitions().all(has_same_definition)
+            && self.schema.is_outdated_field(field) == target.schema.is_outdated_field(expected)
     }
 
     /// Fails if a rebuild cannot add or retire the field `field_id`.

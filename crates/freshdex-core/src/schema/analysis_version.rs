@@ -7,25 +7,33 @@ use std::sync::Arc;
 
 use freshdex_analysis::{Pipeline, Section};
 
-use super::Schema;
+use super::options::CompletionOptions;
 use super::rebuild::FieldStage;
+use super::{Field, Schema};
 use crate::Result;
 
 impl Schema {
     /// Returns whether a field indexes other tokens than it would with the latest version.
     pub fn has_outdated_tokens(&self) -> bool {
-        let mut fields = (self.fields.iter())
-            .filter(|field| field.options.is_some() && field.get_stage() != FieldStage::Retired);
-        fields.any(|field| {
-            let analysis = self.get_analysis(field);
-            field.list_index_definitions().any(|(section, name)| {
-                let pipeline = match section {
-                    Section::Normalizer => analysis.get_normalizer(name),
-                    _ => analysis.get_analyzer(name),
-                };
-                pipeline.is_ok_and(|pipeline| pipeline.is_outdated())
+        (self.fields.iter())
+            .any(|field| field.get_stage() != FieldStage::Retired && self.is_outdated_field(field))
+    }
+
+    /// Like [`Self::has_outdated_tokens`], for one field.
+    pub(crate) fn is_outdated_field(&self, field: &Field) -> bool {
+        let analysis = self.get_analysis(field);
+        let has_gaps =
+            (field.get_options().completion.as_ref()).is_some_and(CompletionOptions::has_gaps);
+        let is_outdated = |(section, name)| {
+            let pipeline = match section {
+                Section::Normalizer => analysis.get_normalizer(name),
+                _ => analysis.get_analyzer(name),
+            };
+            pipeline.is_ok_and(|pipeline| {
+                pipeline.is_outdated() || has_gaps && pipeline.may_remove_tokens()
             })
-        })
+        };
+        !analysis.has_latest_version() && field.list_index_definitions().any(is_outdated)
     }
 
     /// Gives the latest version to the fields that this schema has added to `previous`, unless one of the earlier fields

@@ -126,6 +126,11 @@ pub struct CompletionOptions {
 }
 
 impl CompletionOptions {
+    /// Returns whether a key marks the positions of removed tokens.
+    pub fn has_gaps(&self) -> bool {
+        self.preserves_gaps && self.preserves_separators
+    }
+
     /// Returns the `path` of a context.
     pub fn find_context(&self, name: &str) -> Result<Option<&str>> {
         let path = self.context_paths.get(name).map(Option::as_deref);

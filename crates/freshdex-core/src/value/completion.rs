@@ -3,7 +3,7 @@
 //!
 //! Every limit applies to one member of an object, so a merge of two valid objects is valid.
 
-use freshdex_analysis::{AnalysisError, Pipeline};
+use freshdex_analysis::{AnalysisError, AnalysisSettings};
 
 use crate::json::JsonValue;
 use crate::schema::Field;
@@ -52,47 +52,61 @@ impl<'a> CompletionEntry<'a> {
 
 /// Returns one key per path through the tokens of `text`, and the work of the analysis.
 pub fn list_completion_keys(
-    pipeline: &Pipeline,
+    analysis: &AnalysisSettings,
+    analyzer_name: &str,
     options: &CompletionOptions,
     text: &str,
 ) -> Result<(Vec<String>, u64), AnalysisError> {
-    pipeline.analyze_text(text, |stream| {
-        let tokens = Vec::from_iter(stream.list_tokens());
-        // Each key with the position after its last token.
-        let mut paths = vec![(String::new(), tokens.first().map_or(0, |token| token.0))];
-        for alternatives in tokens.chunk_by(|left, right| left.0 == right.0) {
-            let position = alternatives[0].0;
-            for (mut key, end) in std::mem::take(&mut paths) {
-                if end > position || key.len() >= MAX_KEY_BYTES {
-                    paths.push((key, end));
-                    continue;
+    analysis
+        .get_analyzer(analyzer_name)?
+        .analyze_text(text, |stream| {
+            let tokens = Vec::from_iter(stream.list_tokens());
+            let first_position = tokens.first().map_or(0, |token| token.0);
+            // Analysis version 1 drops the positions before the first token.
+            let has_leading_gaps = options.has_gaps() && analysis.has_latest_version();
+            let gap_count = if has_leading_gaps {
+                first_position as usize
+            } else {
+                0
+            };
+            let leading_gaps = String::from_iter(std::iter::repeat_n(
+                GAP_MARKER,
+                gap_count.min(MAX_KEY_BYTES),
+            ));
+            // Each key with the position after its last token.
+            let mut paths = vec![(String::new(), first_position)];
+            for alternatives in tokens.chunk_by(|left, right| left.0 == right.0) {
+                let position = alternatives[0].0;
+                for (mut key, end) in std::mem::take(&mut paths) {
+                    if end > position || key.len() >= MAX_KEY_BYTES {
+                        paths.push((key, end));
+                        continue;
+                    }
+                    if options.preserves_separators && !key.is_empty() {
+                        key.push(TOKEN_SEPARATOR);
+                        key.extend(
+                            (end..position)
+                                .take_while(|_| options.preserves_gaps)
+                                .map(|_| GAP_MARKER),
+                        );
+                    }
+                    let alternatives = alternatives.iter().take(MAX_KEY_COUNT);
+                    paths.extend(alternatives.map(|(_, token)| {
+                        (
+                            key.clone() + stream.get_text(token),
+                            position + token.position_length,
+                        )
+                    }));
                 }
-                if options.preserves_separators && !key.is_empty() {
-                    key.push(TOKEN_SEPARATOR);
-                    key.extend(
-                        (end..position)
-                            .take_while(|_| options.preserves_gaps)
-                            .map(|_| GAP_MARKER),
-                    );
-                }
-                let alternatives = alternatives.iter().take(MAX_KEY_COUNT);
-                paths.extend(alternatives.map(|(_, token)| {
-                    (
-                        key.clone() + stream.get_text(token),
-                        position + token.position_length,
-                    )
-                }));
+                paths.truncate(MAX_KEY_COUNT);
             }
-            paths.truncate(MAX_KEY_COUNT);
-        }
-        let keys = paths
-            .iter()
-            .map(|(key, _)| key[..key.floor_char_boundary(MAX_KEY_BYTES)].to_owned());
-        (
-            keys.filter(|key| !key.is_empty()).collect(),
-            stream.get_used_work(),
-        )
-    })
+            let keys = (paths.iter().filter(|(key, _)| !key.is_empty())).map(|(key, _)| {
+                let mut key = leading_gaps.clone() + key;
+                key.truncate(key.floor_char_boundary(MAX_KEY_BYTES));
+                key
+            });
+            (keys.collect(), stream.get_used_work())
+        })
 }
 
 fn expect_plain_text<'v>(value: &'v JsonValue<'_>, parameter: &str) -> Result<&'v str> {
@@ -157,16 +171,17 @@ pub(super) fn encode_entries(
                 }
             }
         }
-        let pipeline = schema.get_analysis(field).get_analyzer(&options.analyzer)?;
+        let analysis = schema.get_analysis(field);
         for input in inputs.iter().filter(|input| **input != JsonValue::Null) {
             let input = String::from_iter(
                 expect_plain_text(input, "input")?
                     .chars()
                     .take(options.max_input_length as usize),
             );
-            for key in budget
-                .charge_analysis(input.len(), list_completion_keys(pipeline, options, &input))?
-            {
+            for key in budget.charge_analysis(
+                input.len(),
+                list_completion_keys(analysis, &options.analyzer, options, &input),
+            )? {
                 let keyword =
                     format!("{key}{PART_SEPARATOR}{weight}{PART_SEPARATOR}{input}{contexts}");
                 budget.charge_value(keyword.len(), 1)?;

@@ -3,6 +3,7 @@
 //! Attribute values become cells and tokens become posting lists. A `knn` clause is executed here, because its
 //! matches are defined by its own top-k cut.
 
+mod boolean_term;
 mod expansion;
 mod fuzzy_keyword;
 mod nested;
@@ -24,6 +25,7 @@ use freshdex_text::{TextQuery, TextSearcher};
 use freshdex_vector::ExactScorer;
 use smallvec::{SmallVec, smallvec};
 
+pub(crate) use self::boolean_term::collect_boolean_statistics;
 pub(crate) use self::fuzzy_keyword::collect_keyword_statistics;
 use crate::context::SearchContext;
 use crate::filter::area::{AreaFilter, COVER_NANOS};
@@ -204,6 +206,13 @@ impl<'a> Compiler<'a> {
                     None => self.compile_prefix(*field_id, prefix)?,
                 };
                 CompiledQuery::from_filter(filter)
+            }
+            Query::Match {
+                field_id, tokens, ..
+            } if let ([token], FieldKind::Boolean) =
+                (&tokens[..], get_field(snapshot, *field_id)?.kind) =>
+            {
+                self.compile_boolean_term(*field_id, token)?
             }
             Query::Match {
                 field_id,

@@ -7,12 +7,9 @@ use super::scan::MATCH_WORK;
 use super::transcoder::ListUsage;
 use crate::postings::{Cursor, Postings};
 
-/// The sample is the oldest live entries, so no flush or merge changes it.
-const MAX_SAMPLE_SIZE: u64 = 256;
-
 impl TextSearcher<'_> {
-    /// `document_count` is the result of [`Self::count_documents`]. The result is exact if that is at most 256.
-    pub fn estimate_occurrences(&self, token: &str, document_count: u64) -> Result<u64> {
+    /// `document_count` is the result of [`Self::count_documents`].
+    pub fn count_occurrences(&self, token: &str, document_count: u64) -> Result<u64> {
         let usage = ListUsage {
             needs_positions: true,
             requires_all_terms: false,
@@ -26,17 +23,16 @@ impl TextSearcher<'_> {
         {
             return Ok(document_count);
         }
-        let (mut sample_size, mut occurrence_count) = (0, 0);
+        let mut occurrence_count = 0;
         for (view, postings) in self.views.iter().zip(&lists.postings) {
             let Some(postings) = postings else { continue };
             for (index, ordinal) in Cursor::new(postings).enumerate() {
-                if sample_size == MAX_SAMPLE_SIZE || ordinal >= view.visible_count {
+                if ordinal >= view.visible_count {
                     break;
                 }
                 self.budget.charge_work(MATCH_WORK)?;
                 if view.is_entry_live(ordinal, &*self.is_live) {
                     let norm = view.source.get_norm(ordinal);
-                    sample_size += 1;
                     occurrence_count += u64::from(postings.get_frequency(
                         index,
                         norm,
@@ -46,6 +42,6 @@ impl TextSearcher<'_> {
                 }
             }
         }
-        Ok(document_count * occurrence_count / sample_size.max(1))
+        Ok(occurrence_count)
     }
 }

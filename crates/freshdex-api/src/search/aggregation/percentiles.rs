@@ -15,7 +15,7 @@ use crate::search::query::Options;
 
 const DEFAULT_PERCENTS: [f64; 7] = [1.0, 5.0, 25.0, 50.0, 75.0, 95.0, 99.0];
 
-/// Returns the distinct numbers of `list`, ascending.
+/// Returns the numbers of `list`, ascending.
 fn parse_arguments(
     key: &str,
     list: &JsonValue<'_>,
@@ -36,13 +36,14 @@ fn parse_arguments(
         return Err(list.create_type_error(key, &expected));
     }
     numbers.sort_unstable_by(f64::total_cmp);
-    numbers.dedup();
     Ok(numbers)
 }
 
 pub(super) fn take_percents(options: &mut Options<'_, '_>) -> Result<Vec<f64>> {
     (options.take_optional("percents")).map_or(Ok(DEFAULT_PERCENTS.into()), |list| {
-        parse_arguments("percents", list, 0.0..=100.0)
+        let mut percents = parse_arguments("percents", list, 0.0..=100.0)?;
+        percents.dedup();
+        Ok(percents)
     })
 }
 
@@ -79,15 +80,19 @@ pub(super) fn parse_percentile_ranks(
 fn parse_common_options(
     parser: &mut AggregationParser<'_, '_, '_>,
     type_name: &'static str,
-    percentiles: Percentiles,
+    mut percentiles: Percentiles,
 ) -> Result<ParsedKind> {
+    let is_keyed = parser.take_keyed(true)?;
+    if is_keyed {
+        percentiles.arguments.dedup();
+    }
     // It trades accuracy for memory.
     parser.options.take_hints(&["tdigest"]);
     let format = PercentilesFormat {
         type_name,
         values: parser.take_numeric_source()?.format,
         arguments: percentiles.arguments.clone(),
-        is_keyed: parser.take_keyed(true)?,
+        is_keyed,
     };
     Ok((AggregationKind::Percentiles(percentiles), Box::new(format)))
 }

@@ -79,7 +79,8 @@ impl QueryParser<'_> {
                 .take_text("analyzer")?
                 .unwrap_or(&field_options.search_analyzer);
             let (keys, work) = list_completion_keys(
-                self.schema.settings.analysis.get_analyzer(analyzer)?,
+                &self.schema.settings.analysis,
+                analyzer,
                 field_options,
                 text,
             )?;

@@ -52,7 +52,7 @@ impl QueryParser<'_> {
         self.raise_class(RequestClass::Keyword);
         let members = Vec::from_iter(
             body.expect_object("suggest")?
-                .filter(|(name, _)| *name != "text"),
+                .filter(|(name, value)| *name != "text" || matches!(value, JsonValue::Object(_))),
         );
         check_limit("suggesters", members.len(), MAX_SUGGESTER_COUNT)?;
         members
@@ -83,8 +83,10 @@ impl QueryParser<'_> {
         } else {
             None
         };
-        let text = regex
-            .or(outer_options.take_optional("prefix"))
+        let prefix = outer_options.take_optional("prefix");
+        let regex = regex.filter(|_| prefix.is_none());
+        let text = prefix
+            .or(regex)
             .or(outer_options.take_optional("text"))
             .or(common_text);
         outer_options.check_all_taken()?;
