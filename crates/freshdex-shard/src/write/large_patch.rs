@@ -12,6 +12,7 @@ use freshdex_core::Result;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{MemberName, Operation, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
+use freshdex_core::value::may_read_as_year;
 use freshdex_core::value_budget::ValueBudget;
 use freshdex_row::{
     Node, NodeMembers, detects_noop, is_array, is_same_value, measure_key, measure_member_name,
@@ -454,11 +455,30 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         let mirror_field = self.row.context.layout.get_member(member_id).mirror_field;
         Ok(
             mirror_field.is_some_and(|field_id| self.change.fields.contains(&field_id))
-                || self
+                || (self
                     .row
                     .read_ungrouped_member(MemberName::Mapped(member_id))?
-                    == Some(value),
+                    == Some(value)
+                    && !self.is_year_in_next_mirror(member_id, value)),
         )
+    }
+
+    /// Returns whether a pending mirror field has read `value` as a year, which this change's semantics version may not know.
+    fn is_year_in_next_mirror(&self, member_id: MemberId, value: SourceValue<'a>) -> bool {
+        let (layout, schema) = (self.row.context.layout, &self.row.context.definition.schema);
+        let next_field = layout
+            .get_member(member_id)
+            .get_required_mirrors()
+            .map(|[_, next_id]| next_id);
+        (next_field.zip(self.row.row_id)).is_some_and(|(field_id, row_id)| {
+            let column = self
+                .row
+                .view
+                .get_attribute(layout.get_attribute_id(field_id));
+            may_read_as_year(schema.get_field(field_id), value, SemanticsVersion::V5)
+                && (column.get_values(row_id).iter())
+                    .any(|&cell| SourceValue::Integer(cell) != value)
+        })
     }
 
     /// Moves the members `names` from the delta into their group, and changes no field.

@@ -256,3 +256,23 @@ fn completed_rebuild_indexes_the_fields_that_were_added_after_its_first_pass() {
     assert_eq!(read_columns(&shard, "key")["color"], ["red"]);
     verify_all_fields(&shard);
 }
+
+#[test]
+fn fold_keeps_a_number_that_the_pending_date_reads_as_a_year() {
+    // Mirrored members take eight groups in turn, so `year` shares one with the large `a0`.
+    let mut properties =
+        Value::from_iter((0..8).map(|index| (format!("a{index}"), json!({"type": "keyword"}))));
+    properties["year"] = json!({"type": "long"});
+    let mut shard = create_shard(json!({}), properties);
+    let tags = Vec::from_iter((0..500).map(|index| format!("tag-{index}")));
+    apply_write(
+        &mut shard,
+        Write::new(Index, "key", json!({"a0": tags, "year": 1999})),
+    );
+    let version = rebuild_fields(&mut shard, json!({"year": {"type": "date"}}));
+    shard.apply_due_steps();
+    apply_write(&mut shard, Write::new(Update, "key", json!({"year": 2020})));
+    shard.apply_due_steps();
+    end_rebuild(&mut shard, RebuildAction::Complete(version));
+    assert_eq!(shard.get_source("key").unwrap()["year"], 2020);
+}
