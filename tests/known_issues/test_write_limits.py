@@ -8,7 +8,7 @@ from pathlib import Path
 from expected_failure import check_promise
 from node_test_case import SharedNodeTestCase, run_node, run_store
 from servers import Json
-from test_open_limits import MemoryTestCase, create_synonym_analysis
+from test_read_memory import MemoryTestCase, create_synonym_analysis
 
 SHARD_COUNT = 32
 TOKENIZERS = {"grams": {"type": "ngram", "min_gram": 1, "max_gram": 20}}

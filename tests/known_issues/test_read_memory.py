@@ -1,4 +1,4 @@
-"""Valid requests that exceed a node's memory or their own deadline."""
+"""Valid reads end within a node's memory and their own deadline."""
 
 import hashlib
 import http.client
@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from expected_failure import check_promise, expect_failure
+from cluster_harness import require_result
+from expected_failure import check_promise
 from node_test_case import NodeTestCase, run_node
 from servers import Connection, Json, Request
 
@@ -82,14 +83,12 @@ class MemoryTestCase(NodeTestCase):
 
 
 class MemoryTest(MemoryTestCase):
-    @expect_failure
     def test_inner_hits_of_collapse_fit_memory(self) -> None:
         self.create_index("shop", {"product": "keyword", "image": "binary"})
         self.load_rows(lambda key: {"product": str(key // 20), "image": "x" * 40_000}, 2000, 200)
         inner_hits = [{"name": f"list{number}", "size": 20} for number in range(16)]
         self.check_search({"size": 100, "_source": False, "collapse": {"field": "product", "inner_hits": inner_hits}})
 
-    @expect_failure
     def test_sort_values_of_inner_hits_fit_memory(self) -> None:
         self.create_index("shop", {"variants": {"type": "nested", "properties": {"name": {"type": "keyword"}}}})
         self.load_rows(lambda _: {"variants": [{"name": "n" * 3000}] * 100}, 50, 10)
@@ -98,13 +97,11 @@ class MemoryTest(MemoryTestCase):
         clauses = [{"nested": nested | {"inner_hits": options | {"name": f"list{number}"}}} for number in range(8)]
         self.check_search({"size": 50, "_source": False, "query": {"bool": {"should": clauses}}})
 
-    @expect_failure
     def test_search_of_many_indexes_fits_memory(self) -> None:
         run_concurrently(lambda number: self.create_index(f"shop-{number}", {"user": "keyword"}), 250)
         terms = {"terms": {"user": [f"{number:036}" for number in range(65_000)]}}
         self.check_search({"aggs": {"selected": {"filter": terms}}}, "shop-*")
 
-    @expect_failure
     def test_settings_response_fits_memory(self) -> None:
         # The indexes share one copy of the template's settings. Comments make them large, but cheap to compile.
         analysis = create_synonym_analysis(["a, b", *[f"# {'x' * 180}"] * 10_000], "default_search")
@@ -115,20 +112,17 @@ class MemoryTest(MemoryTestCase):
         with self.check_memory():
             self.send_large_request("GET", "/_settings")
 
-    @expect_failure
     def test_script_values_of_aggregation_fit_memory(self) -> None:
         self.create_index("shop", {"price": "long"}, [{"price": 1}] * 10_000)
         script = {"source": "params.values", "params": {"values": [1] * 65_536}}
         self.check_search({"size": 0, "aggs": {"total": {"sum": {"script": script}}}})
 
-    @expect_failure
     def test_script_clauses_fit_memory(self) -> None:
         self.create_index("shop", {"price": "long"}, [{"price": 1}])
         source = "String text = 'x' + doc.price.value; for (int i = 0; i < 21; i++) { text += text } "
         clauses = [{"script": {"script": f"{source} return text.length() > {number}"}} for number in range(400)]
         self.check_search({"query": {"bool": {"filter": clauses}}})
 
-    @expect_failure
     def test_script_fields_fit_memory(self) -> None:
         self.create_index("shop", {"price": "long"}, [{"price": 1}])
         source = "def texts = []; for (int i = 0; i < 3000; i++) { texts.add(params.text) } return texts"
@@ -136,12 +130,10 @@ class MemoryTest(MemoryTestCase):
         field = {"script": {"source": source, "params": {"text": "\x01" * 10_000}}}
         self.check_search({"script_fields": {f"field{number}": field for number in range(32)}})
 
-    @expect_failure
     def test_sloppy_phrase_with_repeated_word_fits_memory(self) -> None:
         self.create_index("shop", {"body": "text"}, [{"body": "0 " * 5000}] * 128)
         self.check_search({"_source": False, "query": {"match_phrase": {"body": {"query": "0 " * 1000, "slop": 1}}}})
 
-    @expect_failure
     def test_results_of_percentiles_bucket_fit_memory(self) -> None:
         self.create_index("shop", {"price": "long"}, [{"price": 0}, {"price": 10_000}])
         percents = [number / 10 for number in range(1000)]
@@ -151,14 +143,12 @@ class MemoryTest(MemoryTestCase):
         histogram = {"histogram": {"field": "price", "interval": 1}, "aggs": children}
         self.check_search({"size": 0, "aggs": {"prices": histogram}})
 
-    @expect_failure
     def test_results_of_max_bucket_fit_memory(self) -> None:
         self.create_index("shop", {"url": "keyword"})
         self.load_rows(lambda key: {"url": f"{key:01000}"}, 10_000, 5000)
         pipelines = {f"pipeline{number}": {"max_bucket": {"buckets_path": "urls>_count"}} for number in range(120)}
         self.check_search({"size": 0, "aggs": {"urls": {"terms": {"field": "url", "size": 10_000}}, **pipelines}})
 
-    @expect_failure
     def test_alias_filters_of_knn_clauses_fit_memory(self) -> None:
         properties = {"tenant": "keyword", "embedding": {"type": "knn_vector", "dimension": 2}}
         self.create_index("shop", properties, [{"tenant": "1", "embedding": [1, 2]}])
@@ -168,7 +158,6 @@ class MemoryTest(MemoryTestCase):
         clauses = [{"knn": {"embedding": {"vector": [1, 2], "k": 1}}}] * 1000
         self.check_search({"query": {"bool": {"should": clauses}}}, "selection-*")
 
-    @expect_failure
     def test_tries_of_fuzzy_words_fit_memory(self) -> None:
         def create_row(key: int) -> Json:
             # A trie takes 8 bytes for each byte of a prefix that two terms share.
@@ -177,7 +166,10 @@ class MemoryTest(MemoryTestCase):
 
         self.create_index("shop", {"codes": "text"})
         self.load_rows(create_row, 3200, 100)
-        self.check_search({"query": {"match": {"codes": {"query": "lamp", "fuzziness": 1}}}})
+        # Each search continues the trie of the last one.
+        for _ in range(6):
+            self.check_search({"query": {"match": {"codes": {"query": "lamp", "fuzziness": 1}}}})
+        require_result(lambda: self.node.send_request("POST", "/shop/_doc", {}).status == 201, "an accepted write")
 
 
 class DeadlineTest(NodeTestCase):
@@ -194,7 +186,6 @@ class DeadlineTest(NodeTestCase):
         self.assertIn(response.status, (200, 504), response.body)
         return time.monotonic() - start_time
 
-    @expect_failure
     def test_search_of_many_indexes_ends_at_its_timeout(self) -> None:
         run_concurrently(lambda number: self.create_index(f"shop-{number}", {"price": "long"}, [{"price": 1}]), 160)
         # Each 16 indexes take a tenth of the time. If the load changes so much that the first of them exceed the
