@@ -51,7 +51,11 @@ def list_reindex_cases() -> Iterator[Request]:
     yield Request("PUT", f"/{SOURCE}/_settings", {"index.blocks.write": True})
     yield Request("PUT", f"/{SOURCE}/_doc/1", {"unmapped": 1})
     yield Request("DELETE", f"/{SOURCE}/_doc/1")
-    yield Request("POST", f"/{SOURCE}/_bulk", [{"delete": {"_id": "1"}}, {"update": {"_id": "2"}}, {"doc": {}}])
+    # A bulk with only blocked items gets their status in Freshdex.
+    yield create_index("reindex-unblocked", MAPPINGS)
+    unblocked_action = {"delete": {"_index": "reindex-unblocked", "_id": "1"}}
+    blocked_lines = [{"delete": {"_id": "1"}}, {"update": {"_id": "2"}}, {"doc": {}}]
+    yield Request("POST", f"/{SOURCE}/_bulk", [*blocked_lines, unblocked_action])
     yield Request("GET", f"/{SOURCE}/_settings?filter_path=*.settings.index.blocks")
     yield Request("GET", f"/{SOURCE}/_mapping")
     yield from list_copy_requests()

@@ -116,7 +116,6 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
     // As in OpenSearch, a name that cannot be written to, such as an alias without a write index, fails only its items.
     let is_resolved = |batch: &Batch| batch.writes_to(batch.get_index_name());
     if let Some(error) = find_common_error(&results)
-        && error.error_type != WRITE_BLOCK_TYPE
         && (error.status != StatusCode::BAD_REQUEST || bulk.batches.iter().any(is_resolved))
     {
         return Err(error.clone());

@@ -42,10 +42,21 @@ async fn blocked_index_is_copied_in_order_and_every_node_refuses_its_writes() ->
             )
             .await?;
         for client in clients.iter() {
-            let response = client.post_json("/old/_bulk", format_lines(0)).await?;
+            let other_line = format!(
+                "{}\n",
+                json!({"delete": {"_index": "new", "_id": "absent"}})
+            );
+            let response = client
+                .post_json("/old/_bulk", format_lines(0) + &other_line)
+                .await?;
             assert_eq!(
                 response["items"][0]["index"]["status"],
                 if is_blocked { 403 } else { 200 }
+            );
+            let result = client.post_json("/old/_bulk", format_lines(0)).await;
+            assert_eq!(
+                result.is_err_and(|error| error.to_string().contains("403")),
+                is_blocked
             );
         }
     }
