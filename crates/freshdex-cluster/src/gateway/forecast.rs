@@ -83,12 +83,18 @@ impl<'a> Classifier<'a> {
             .any(|member| matches!(member, Ok((MemberName::Mapped(id), _)) if self.is_member_amplifying(id)))
     }
 
-    /// Returns for each member whether one of its fields has another member as an input.
+    /// Returns for each member whether one of its fields has another member as an input, or describes children.
     fn list_sharing_members(&self) -> Vec<bool> {
         let mut shares_field = vec![false; self.schema.members.len()];
         let mut first_members = vec![None; self.schema.fields.len()];
         for (index, member) in self.schema.members.iter().enumerate() {
             for input in &member.inputs {
+                // A row with patched children is rewritten when they are replaced.
+                shares_field[index] |= self
+                    .schema
+                    .get_field(input.field_id)
+                    .get_child_role()
+                    .is_some();
                 let first_index = *first_members[usize::from(input.field_id)].get_or_insert(index);
                 if first_index != index {
                     (shares_field[first_index], shares_field[index]) = (true, true);

@@ -13,6 +13,7 @@ use freshdex_core::operation::{
     Condition, Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationDecoder,
     OperationKind, SourceValue,
 };
+use freshdex_core::schema::MemberId;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::value::is_object;
 use freshdex_core::value_budget::MAX_FIELD_VALUE_BYTES;
@@ -27,7 +28,7 @@ use super::extension::{
 use super::stored_row::StoredRow;
 use super::value_meter::{ATTRIBUTE_VALUE_BYTES, ValueMeter};
 use crate::amplification::compute_output_allowance;
-use crate::layout::{DOCUMENT_VERSION_COLUMN, MAX_SMALL_GROUP_BYTES};
+use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, MAX_SMALL_GROUP_BYTES};
 use crate::manifest::SchemaPoint;
 use crate::read::SourceMember;
 use crate::{Shard, Snapshot};
@@ -221,14 +222,20 @@ struct RowChanges {
     state: Option<KeyState>,
     /// Whether the stored row has been replaced or deleted.
     hides_stored_row: bool,
-    /// Whether the stored row is known to need no rewrite for a later schema.
-    is_upgraded: bool,
+    /// Whether the whole row has been written.
+    is_rewritten: bool,
     /// Each encoded as a list of one member, by its key.
     members: BTreeMap<String, Vec<u8>>,
-    /// The members that the current run of patches has paid for. The shard evaluates a run at once.
-    charged_members: BTreeSet<String>,
+    run: PatchRun,
     /// Whether a script or a result will read the row, so that objects must be merged.
     is_read_later: bool,
+}
+
+/// The large values that consecutive patches of a row have paid for. The shard evaluates such patches at once.
+#[derive(Default)]
+struct PatchRun {
+    groups: BTreeSet<FamilyId>,
+    inputs: BTreeSet<MemberId>,
 }
 
 /// A stored row with [`RowChanges::members`].
@@ -292,12 +299,12 @@ impl Forecaster {
             .map(Extension::decode_extension)
             .transpose()?;
         if extension.is_some() || matches!(operation.condition, Condition::IfSequenceNumber(_)) {
-            changes.charged_members.clear();
+            changes.run = PatchRun::default();
         }
         let script = extension.as_ref().map(|extension| extension.script);
         let mut cost = self.forecast_change(operation, script, changes, arena)?;
         if let Some(extension) = extension {
-            changes.charged_members.clear();
+            changes.run = PatchRun::default();
             if let Some(filter) = extension.source_filter {
                 let (snapshot, hides_stored_row) = (&self.snapshot, changes.hides_stored_row);
                 let mut row = open_row(
@@ -338,7 +345,7 @@ impl Forecaster {
             sequence_number, ..
         } = &mut state
         {
-            is_outdated = !changes.is_upgraded
+            is_outdated = changes.state.is_none()
                 && (row.current.stored.keeps_dotted_keys()?
                     || (self.schema_point)
                         .is_row_outdated(&mut row.current.stored, *sequence_number)?);
@@ -403,7 +410,11 @@ impl Forecaster {
         if is_patch {
             let mut is_rewritten = is_outdated;
             is_rewritten |=
-                !changes.is_upgraded && row.current.stored.has_child_patches_in(&members);
+                !changes.is_rewritten && row.current.stored.has_child_patches_in(&members);
+            is_rewritten |= row.current.stored.needs_whole_row(&members)?;
+            if row.current.stored.bound_added_children(&members) > 0 {
+                changes.run = PatchRun::default();
+            }
             for (name, _) in members
                 .iter()
                 .filter(|_| operation.implied_objects.is_some())
@@ -413,14 +424,11 @@ impl Forecaster {
             }
             cost += match is_rewritten {
                 true => measure_members(&mut self.meter, evaluator.schema, &row.read_members()?),
-                false => measure_kept_values(
-                    &mut self.meter,
-                    &mut row,
-                    &members,
-                    &mut changes.charged_members,
-                )?,
+                false => {
+                    measure_kept_values(&mut self.meter, &mut row, &members, &mut changes.run)?
+                }
             };
-            changes.is_upgraded |= is_rewritten;
+            changes.is_rewritten |= is_rewritten;
         }
 
         let mut new_members = Vec::new();
@@ -446,7 +454,7 @@ impl Forecaster {
         if !is_patch {
             *changes = RowChanges {
                 hides_stored_row: true,
-                is_upgraded: true,
+                is_rewritten: true,
                 ..RowChanges::default()
             };
         }
@@ -510,12 +518,12 @@ fn may_have_object_array(value: SourceValue<'_>) -> bool {
 }
 
 /// Returns the cost of the values that `patch` keeps, and that the shard writes again: those in its groups, in its objects
-/// and in the other inputs of its fields. The members in `charged_members` cost nothing more.
+/// and in the other inputs of its fields. Those in `run` cost nothing more.
 fn measure_kept_values<'a>(
     meter: &mut ValueMeter,
     row: &mut ChangedRow<'a, '_>,
     patch: &[SourceMember<'a>],
-    charged_members: &mut BTreeSet<String>,
+    run: &mut PatchRun,
 ) -> Result<WriteCost> {
     let (evaluator, layout) = (
         row.current.stored.get_evaluator(),
@@ -524,10 +532,11 @@ fn measure_kept_values<'a>(
     let (mut cost, mut groups) = (WriteCost::default(), BTreeSet::new());
     let mut field_ids = BTreeSet::<FieldId>::new();
     for &(name, value) in patch {
-        let is_first = charged_members.insert(evaluator.get_member_key(name).to_owned());
         let group = layout.get_group(name);
         let group_bytes = row.current.stored.measure_payload(group)?;
-        if groups.insert(group) && (is_first || group_bytes <= MAX_SMALL_GROUP_BYTES) {
+        if groups.insert(group)
+            && (group_bytes <= MAX_SMALL_GROUP_BYTES || run.groups.insert(group))
+        {
             let delta_bytes = row.current.stored.measure_payload(layout.delta_family)?;
             let spent_bytes =
                 row.current.delta.header.wasted_bytes + delta_bytes + measure_payload(value);
@@ -538,7 +547,7 @@ fn measure_kept_values<'a>(
                 false => delta_bytes,
             } as u64);
         }
-        if let (true, MemberName::Mapped(member_id)) = (is_first, name) {
+        if let MemberName::Mapped(member_id) = name {
             field_ids.extend(&layout.get_member(member_id).fields);
         }
     }
@@ -547,8 +556,11 @@ fn measure_kept_values<'a>(
         let name = MemberName::Mapped(member_id);
         let is_replaced = |member: &SourceMember<'_>| member.0 == name && !is_object(member.1);
         if !patch.iter().any(is_replaced)
+            && !run.inputs.contains(&member_id)
             && let Some(value) = row.read_member(evaluator.get_member_key(name))?
         {
+            run.inputs
+                .extend((measure_payload(value) > MAX_SMALL_GROUP_BYTES).then_some(member_id));
             let is_selected = |field_id| field_ids.contains(&field_id);
             cost += meter.measure_member(evaluator.schema, (member_id, value), is_selected);
         }

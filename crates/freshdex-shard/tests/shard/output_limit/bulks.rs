@@ -97,6 +97,29 @@ fn patches_of_a_shared_field_are_whole() {
     check_bulk(create_shard_with_descriptions(), &writes);
 }
 
+/// Unlike those of a large row, the shard evaluates them one by one.
+#[test]
+fn repeated_patches_of_a_small_row_are_whole() {
+    let text = json!({"type": "text", "index": false, "copy_to": "all"});
+    let grams = json!({"type": "ngram", "min_gram": 1, "max_gram": 20});
+    let analysis =
+        json!({"tokenizer": {"grams": grams}, "analyzer": {"grams": {"tokenizer": "grams"}}});
+    let properties =
+        json!({"title": text, "description": text, "all": {"type": "text", "analyzer": "grams"}});
+    let body = json!({"settings": {"max_ngram_diff": 20, "analysis": analysis}, "mappings": {"properties": properties}});
+    let definition = parse_index_definition("items", body.to_string().as_bytes()).unwrap();
+    let mut shard = TestShard::with_definition(Arc::new(definition));
+    shard.apply_writes(&[Write::new(
+        Index,
+        "0",
+        json!({"description": create_text(0)}),
+    )]);
+    check_bulk(
+        shard,
+        &create_patches(|number| (0, json!({"title": number.to_string()}))),
+    );
+}
+
 #[test]
 fn expanding_documents_are_whole() {
     let shard = create_shard(json!({"type": "search_as_you_type"}));

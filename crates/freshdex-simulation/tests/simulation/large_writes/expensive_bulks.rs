@@ -7,11 +7,16 @@ use freshdex_simulation::cluster::NodeHandle;
 
 use super::*;
 
-/// Each patch of a title indexes a description again, which adds about 100 kB. The shards' own limit is 8 MiB.
+/// Each patch of a title indexes a description again, which adds about 100 kB.
 const ROW_COUNT: usize = 240;
 
-fn list_keys(row_count: usize) -> Vec<String> {
-    Vec::from_iter((0..row_count).map(|number| number.to_string()))
+/// Nine in ten keys are in shard 0 and the others in shard 1, so that a part of a bulk exceeds its shard's share of a node's capacity.
+fn list_keys(index: &Index, row_count: usize) -> Vec<String> {
+    let mut keys = (0..).map(|number: u32| number.to_string());
+    let find_key = |position: usize| {
+        keys.find(|key| index.definition.route_key(key) == u32::from(position.is_multiple_of(10)))
+    };
+    Vec::from_iter((0..row_count).filter_map(find_key))
 }
 
 async fn write_rows(
@@ -20,7 +25,7 @@ async fn write_rows(
     (kind, row_count): (OperationKind, usize),
     source: serde_json::Value,
 ) -> Result<freshdex_core::Result<Vec<OperationStatus>>> {
-    let keys = list_keys(row_count);
+    let keys = list_keys(index, row_count);
     let shards = encode_rows(
         index,
         kind,
@@ -38,7 +43,7 @@ async fn create_index_with_descriptions(fixture: &Fixture) -> Result<Index> {
         let text = json!({"type": "text", "index": false, "copy_to": "all"});
         let properties = json!({"title": text, "description": text, "all": {"type": "text"}});
         let body =
-            json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": properties}});
+            json!({"settings": {"number_of_shards": 8}, "mappings": {"properties": properties}});
         node.create_index(parse_index_definition("shop", body.to_string().as_bytes())?)
             .await
     });
@@ -74,7 +79,7 @@ async fn patch_titles(
 async fn count_changes(gateway: &NodeHandle, index: &Index) -> Result<Vec<u64>> {
     let index = index.clone();
     let read = gateway.call_node(|node| async move {
-        (node.get_documents(&index, list_keys(ROW_COUNT), Default::default())).await
+        (node.get_documents(&index, list_keys(&index, ROW_COUNT), Default::default())).await
     });
     let rows = read.await.context("the gateway is running")??;
     Ok(Vec::from_iter(
