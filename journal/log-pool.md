@@ -57,5 +57,3 @@ Each commit still costs two LISTs. Without them, an owner would have to remember
 ## Open
 
 - A takeover without a handover seals the pool of a running owner, whose other shards then each store a segment and flush once.
-- A lost pool has no repair marker, so its objects must return from the newest to the oldest.
-- While the store refuses all PUTs to one shard's log, its open segment keeps an idle or sealed pool from being collected.

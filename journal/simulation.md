@@ -108,7 +108,7 @@ redraws the seeds, so 8 of them miss on about one commit in 14. The test now run
 | Process | crash of one or all nodes, with the cache kept, emptied or corrupted; pause, also at a chosen store request of a takeover; blocked thread pools; drain; join |
 | Clock | rates that differ by up to 4.7%; wall clock errors of up to a day; forward jumps of the monotonic clock, after which that node's lease PUTs fail for 1.5 s; pauses that stop it, after which it catches up only where the [clock assumption](../docs/guarantees.md#clocks) requires that |
 | Network | loss, delay and reordering; two-way, one-way and partial partitions; loss or delay of one message type |
-| Store | errors, 409, lost replies, requests that take effect late or after their sender has died, long tails; outages per node, method or object kind; bursts of wrong 404s; a manifest, segment or table file that is missing for a while |
+| Store | errors, 409, lost replies, requests that take effect late or after their sender has died, long tails; outages per node, method or object kind; bursts of wrong 404s; a manifest, segment or table file that is missing for a while; after the other faults, lost seals, markers, links and pool objects, which return in a random order |
 | Operator | paused merges, flush, forced merge, deletion and re-creation of a second index, also with another mapping while every node is asked about it; fields that are added to a third index under writes and searches; a staging node on a copy of the store |
 
 | Failure | Meaning |

@@ -1,6 +1,5 @@
 //! Reads a cluster's store as a recovery would, without changing it.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -9,7 +8,7 @@ use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{
-    LogContent, PoolContent, PoolId, Store, list_unreplayed_segments, read_log,
+    LogContent, Store, describe_unproven_segments, list_unreplayed_segments, read_log,
     report_unreplayed_segments,
 };
 
@@ -21,7 +20,7 @@ use crate::catalog::{
 use crate::commit::record::decode_log;
 use crate::config::SUPPORTED_CLUSTER_VERSIONS;
 use crate::replica::log_check::{LogRequirements, ReplicaPosition, check_repair_marker};
-use crate::replica::pool_recovery::find_open_pool;
+use crate::replica::pool_recovery::{PoolReads, PooledLog, find_open_pool, list_pool_losses};
 use crate::replica::storage::files::{create_missing_error, verify_stored_file};
 use crate::replica::storage::history::find_history;
 use crate::replica::storage::manifest::{Manifest, ManifestObject};
@@ -52,12 +51,13 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
         )));
     };
     ClusterIdentity::verify_objects(store).await?;
+    let pools = Arc::<InspectedPools>::default();
     let create_inspector = |index: &IndexState| IndexInspector {
         store: store.clone(),
         cluster_state: state.clone(),
         state: index.clone(),
         requirements: Default::default(),
-        pools: Default::default(),
+        pools: pools.clone(),
     };
     Ok(CatalogInspection {
         revision: state.revision,
@@ -76,7 +76,14 @@ pub struct IndexInspector {
     cluster_state: Arc<ClusterState>,
     state: IndexState,
     requirements: tokio::sync::OnceCell<LogRequirements>,
-    pools: tokio::sync::Mutex<BTreeMap<PoolId, Arc<PoolContent>>>,
+    pools: Arc<InspectedPools>,
+}
+
+/// Shared by the inspectors of all indexes.
+#[derive(Default)]
+struct InspectedPools {
+    reads: PoolReads,
+    losses: tokio::sync::OnceCell<BTreeMap<ShardKey, Error>>,
 }
 
 /// What the store holds of one shard. It is displayed as one line per manifest, epoch, file and problem.
@@ -104,7 +111,8 @@ impl IndexInspector {
             index_id: self.state.index.id,
             shard_id,
         };
-        let read_requirements = || LogRequirements::read_index(&self.store, &self.state);
+        let read_requirements =
+            || LogRequirements::read_index(&self.store, &self.pools.reads, &self.state);
         let requirements = self.requirements.get_or_init(read_requirements).await;
         let mut object = ManifestObject::new(&self.store, &self.state, key);
         object.must_exist |= requirements.requires_manifests();
@@ -148,17 +156,6 @@ impl IndexInspector {
         catalog.is_ok_and(|catalog| catalog.indexes.iter().all(is_other_index))
     }
 
-    /// Reads each pool once, and after `requirements`, so that it has what they prove.
-    async fn read_pool(&self, id: PoolId) -> Result<Arc<PoolContent>> {
-        let mut pools = self.pools.lock().await;
-        if let Entry::Vacant(entry) = pools.entry(id) {
-            entry.insert(Arc::new(
-                PoolContent::read_pool(&self.store, id, false).await?,
-            ));
-        }
-        Ok(pools[&id].clone())
-    }
-
     async fn describe_log(
         &self,
         key: ShardKey,
@@ -177,13 +174,21 @@ impl IndexInspector {
             )
             .await?;
             if !content.has_later_epoch {
+                let mut pooled_log = None;
                 if let Some(id) = find_open_pool(manifest, &content) {
-                    let pool = self.read_pool(id).await?;
-                    (content.add_pooled_segments(&self.store, &pool, key.into(), false)).await?;
+                    let pool = self.pools.reads.read_pool(&self.store, id, false).await;
+                    let pool = pool.map_err(|loss| loss.error)?;
+                    let log = PooledLog::new(key, &content, pool, manifest.replay_point);
+                    content = pooled_log
+                        .insert(log)
+                        .complete_log(&self.store, false)
+                        .await?;
                 }
-                requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
-                check_repair_marker(&content)?;
-                let mut lines = format_log(&content)?;
+                (requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content))
+                    .map_err(|error| {
+                        (pooled_log.iter()).fold(error, |error, log| log.describe_loss(error))
+                    })?;
+                check_repair_marker(&content, pooled_log.as_ref())?;
                 let own_log = (directory, &manifest.epoch_ends);
                 let mut logs = Vec::new();
                 for (directory, ends) in [own_log].into_iter().chain(manifest.list_ancestor_logs())
@@ -202,12 +207,16 @@ impl IndexInspector {
                 }
                 for (segments, ends) in logs {
                     report_unreplayed_segments(&segments.restored_paths, &ends)?;
-                    let describe_segment = |path| {
-                        format!("segment {path} has overwritten a new seal, and is not replayed")
-                    };
-                    lines.extend(segments.unproven_paths.iter().map(describe_segment));
+                    if let Some(reason) = describe_unproven_segments(&segments.unproven_paths) {
+                        return Err(Error::internal(reason));
+                    }
                 }
-                return Ok(lines);
+                requirements.verify_epoch_ends(key, &manifest.epoch_ends)?;
+                let list_losses = || list_pool_losses(&self.store, &self.cluster_state);
+                return match self.pools.losses.get_or_init(list_losses).await.get(&key) {
+                    Some(error) => Err(error.clone()),
+                    None => format_log(&content),
+                };
             }
             end_epoch += 1;
         }

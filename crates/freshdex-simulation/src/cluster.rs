@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -93,7 +93,6 @@ pub struct Cluster {
     config: NodeConfig,
     /// Set if the nodes' wall clocks are right.
     wall_clock_origin: OnceLock<Instant>,
-    allows_late_segments: AtomicBool,
     machines: Mutex<BTreeMap<usize, Machine>>,
     /// The sums of the counters of all stopped nodes.
     counters: Mutex<BTreeMap<String, u64>>,
@@ -117,7 +116,6 @@ impl Cluster {
         let cluster = Self {
             repository_store: SimulatedStore::new(random.clone(), StoreProfile::default()),
             wall_clock_origin: OnceLock::new(),
-            allows_late_segments: AtomicBool::new(false),
             random,
             network,
             store,
@@ -156,7 +154,6 @@ impl Cluster {
             network: self.network.clone(),
             repository_store: self.repository_store.clone(),
             wall_clock_origin: OnceLock::new(),
-            allows_late_segments: AtomicBool::new(false),
             store,
             config: self.config.clone(),
             machines: Mutex::default(),
@@ -370,18 +367,9 @@ impl Cluster {
         }
     }
 
-    /// Makes [`Self::wait_until_green`] accept the reason of a green shard that has a segment behind a seal.
-    pub fn allow_late_segments(&self) {
-        self.allows_late_segments.store(true, Ordering::Relaxed);
-    }
-
     /// Waits until every shard is green and has no reason, and every gateway is a member.
     pub async fn wait_until_green(&self) -> Result<ClusterStatus> {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        let is_allowed = |reason: &String| {
-            self.allows_late_segments.load(Ordering::Relaxed)
-                && reason.starts_with("the shard may lack the writes of segments")
-        };
         loop {
             let gateway = self.choose_gateway().await;
             match gateway
@@ -390,11 +378,7 @@ impl Cluster {
             {
                 Some(Ok(status))
                     if status.health == Health::Green
-                        && status
-                            .shards
-                            .iter()
-                            .flat_map(|shard| &shard.reason)
-                            .all(is_allowed)
+                        && status.shards.iter().all(|shard| shard.reason.is_none())
                         && status.nodes.len() == self.list_gateways().len() =>
                 {
                     return Ok(status);

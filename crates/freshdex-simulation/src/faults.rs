@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::copied_store::check_copied_store;
 use crate::coverage::{FaultCounts, FaultEffect};
 use crate::degradation::Degradation;
+use crate::log_loss::lose_log_objects;
 use crate::mapping_growth::check_mapping_growth;
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
@@ -27,6 +28,7 @@ use crate::store::{Method, ObjectKind, StoreFault, StoreRequest};
 use crate::workload::{Workload, read_keys};
 
 const MAX_MACHINE_COUNT: usize = 6;
+const LOG_LOSS_PROBABILITY: f64 = 0.3;
 const TEMPORARY_INDEX_NAME: &str = "temporary";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -62,14 +64,32 @@ pub(crate) enum FaultKind {
     DegradedNode,
     SlowStore,
     FalseRefusal,
+    LostSeals,
+    LostMarkers,
+    LostLinks,
+    LostPoolObjects,
+    LostPool,
+}
+
+impl FaultKind {
+    /// These follow the other faults of a run, which could hide what proves the loss.
+    const LOG_LOSSES: [Self; 5] = [
+        Self::LostSeals,
+        Self::LostMarkers,
+        Self::LostLinks,
+        Self::LostPoolObjects,
+        Self::LostPool,
+    ];
 }
 
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
 pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Result<FaultCounts> {
     let random = &workload.cluster.random;
     let end_time = Instant::now() + duration;
+    let mut concurrent_kinds = FaultKind::VARIANTS.to_vec();
+    concurrent_kinds.retain(|kind| !FaultKind::LOG_LOSSES.contains(kind));
     let kinds: Vec<_> = (0..random.draw_value(2..12))
-        .map(|_| random.choose_element(FaultKind::VARIANTS))
+        .map(|_| random.choose_element(&concurrent_kinds))
         .collect();
     let max_gap_ms = random.choose_element(&[400, 1200, 2500]);
     let mut faults = JoinSet::new();
@@ -97,6 +117,13 @@ pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Re
     let results = faults.join_all().await;
     workload.cluster.store.clear_rules();
     results.into_iter().collect::<Result<()>>()?;
+    if random.draw_bool(LOG_LOSS_PROBABILITY) {
+        for kind in lose_log_objects(workload).await {
+            let effect = FaultEffect::default();
+            effect.record_effect();
+            effects.push((kind, effect));
+        }
+    }
     let mut counts = FaultCounts::default();
     for (kind, effect) in effects {
         counts.add_fault(kind, &effect);
@@ -279,6 +306,14 @@ impl Injector {
                 });
             }
             (FaultKind::MissingObject, _) => self.lose_object(&index).await?,
+            (
+                FaultKind::LostSeals
+                | FaultKind::LostMarkers
+                | FaultKind::LostLinks
+                | FaultKind::LostPoolObjects
+                | FaultKind::LostPool,
+                _,
+            ) => unreachable!("{kind:?} is no concurrent fault"),
             (FaultKind::PauseMerges, _) => {
                 let is_paused = random.draw_bool(0.7);
                 self.call_gateway(|node| async move { node.set_merges_paused(is_paused).await })

@@ -13,6 +13,7 @@ pub mod coverage;
 pub mod degradation;
 mod faults;
 pub mod history;
+mod log_loss;
 pub mod mapping_growth;
 mod model;
 pub mod network;

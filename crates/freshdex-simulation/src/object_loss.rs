@@ -78,7 +78,7 @@ pub fn read_durable_end(segment: &[u8]) -> u64 {
 }
 
 /// Returns the epoch, the sequence and the durable end.
-fn read_segment_header(segment: &[u8]) -> [u64; 3] {
+pub(crate) fn read_segment_header(segment: &[u8]) -> [u64; 3] {
     let mut body = &segment[HEADER_BYTES..];
     std::array::from_fn(|_| body.get_u64_le())
 }

@@ -22,6 +22,7 @@ mod seal_markers;
 mod section;
 mod segment;
 mod shared_garbage;
+mod shared_proofs;
 mod shared_reader;
 mod shared_writer;
 pub mod store;
@@ -31,8 +32,8 @@ mod writer;
 pub use fencing::list_obsolete_segments;
 pub use layout::{LogLayout, LogListing, list_log};
 pub use pool::{
-    FragmentEnd, ListedPool, POOLS_DIRECTORY, PoolContent, PoolId, PoolMember, PoolWriter,
-    list_pools,
+    FragmentEnd, FragmentLocation, ListedPool, POOLS_DIRECTORY, PoolContent, PoolId, PoolMember,
+    PoolObject, PoolWriter, list_pools,
 };
 pub use reader::{EpochContent, LogContent, read_last_records, read_listed_log, read_log};
 pub use repair::{
@@ -49,6 +50,7 @@ pub use segment::{Epoch, LogPosition, is_seal_size};
 pub use shared_garbage::{
     SharedGarbage, find_shared_garbage, group_shared_objects, remove_obsolete_sections,
 };
+pub use shared_proofs::{SectionProofs, list_unreplayed_sections};
 pub use shared_writer::{ClosedSection, SharedLogWriter};
 pub use store::{Store, Versioned};
 pub use stream::{LogStream, StreamSegment, read_stream};

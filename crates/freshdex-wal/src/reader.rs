@@ -25,6 +25,7 @@ use crate::store::Store;
 const CONCURRENT_READS: usize = 128;
 
 /// The records of a log from some position on.
+#[derive(Clone)]
 pub struct LogContent {
     pub layout: LogLayout,
     pub epochs: Vec<EpochContent>,
@@ -37,6 +38,7 @@ pub struct LogContent {
 }
 
 /// The contiguous segments of one epoch.
+#[derive(Clone)]
 pub struct EpochContent {
     /// The position of the seal, or of the first gap.
     pub end: LogPosition,

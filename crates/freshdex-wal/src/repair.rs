@@ -11,11 +11,11 @@ use freshdex_core::{Error, Result};
 
 use crate::fencing::create_seal;
 use crate::layout::{LogLayout, LogListing, list_log, list_objects_from};
-use crate::reader::{parse_segments, read_repeated_records, remove_late_objects};
+use crate::reader::{parse_segments, read_repeated_records, read_segment, remove_late_objects};
 use crate::seal_markers::{MAX_SEAL_RACE_DURATION, add_unrecorded_ends, parse_seal_markers};
 use crate::section::is_link_size;
 use crate::segment::{Epoch, LogPosition, Segment, decode_segment, is_seal_size};
-use crate::shared_garbage::has_removed_sections;
+use crate::shared_garbage::SHARED_LOG_INFIX;
 use crate::store::Store;
 
 const MARKER_SUFFIX: &str = "/repair-pending";
@@ -318,6 +318,8 @@ pub async fn list_unreplayed_segments(
         if let Some(last) = seal.to_previous().filter(is_segment)
             && !is_segment(&seal)
             && has_replaced_earlier_seal(store, directory, last, seal).await
+            && !(recorded_ends.contains_key(&seal.epoch)
+                && has_recording_claimants(store, directory, last).await)
         {
             replaced_seals.push(last);
         }
@@ -347,7 +349,14 @@ async fn has_replaced_earlier_seal(
     }
     let times = read_modification_times(store, directory, segment, seal).await;
     times.is_some_and(|(segment_time, seal_time)| segment_time > seal_time + MAX_SEAL_RACE_DURATION)
-        && !has_removed_sections(store, directory, segment.sequence).await
+}
+
+/// Returns whether only a release that records its ends can have sealed the epoch of `segment`. The segment before such
+/// an end was replayed, and has a later date if its writer has repeated the PUT after a partition.
+async fn has_recording_claimants(store: &Store, directory: &str, segment: LogPosition) -> bool {
+    directory.contains(SHARED_LOG_INFIX)
+        || (read_segment(store, directory, segment, 0).await)
+            .is_ok_and(|segment| segment.is_none_or(|segment| segment.supports_repetition))
 }
 
 async fn read_modification_times(

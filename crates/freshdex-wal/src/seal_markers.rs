@@ -62,9 +62,17 @@ pub async fn create_seal_markers(
         }
         for (position, _) in seals.range(end..LogPosition::start_of_epoch(end.epoch + 1)) {
             if !marked_positions.contains(position) {
-                let path = position.to_path(directory) + MARKER_SUFFIX;
-                store.put_object(&path, MARKER_CONTENT.into()).await;
+                create_seal_marker(store, directory, *position).await;
             }
         }
     }
+}
+
+pub(crate) fn get_seal_marker_path(directory: &str, position: LogPosition) -> String {
+    position.to_path(directory) + MARKER_SUFFIX
+}
+
+pub(crate) async fn create_seal_marker(store: &Store, directory: &str, position: LogPosition) {
+    let path = get_seal_marker_path(directory, position);
+    store.put_object(&path, MARKER_CONTENT.into()).await;
 }

@@ -11,10 +11,11 @@ use freshdex_core::ShardId;
 use crate::reader::parse_segments;
 use crate::section::{Section, SharedLogId, SharedSegment};
 use crate::segment::{LogPosition, SegmentBuilder, is_seal_size};
+use crate::shared_proofs::{SectionProofs, find_durable_end};
 use crate::shared_reader::SharedObject;
 use crate::store::{PutOutcome, Store};
 
-const SHARED_LOG_INFIX: &str = "/shared/wal/";
+pub(crate) const SHARED_LOG_INFIX: &str = "/shared/wal/";
 
 /// Groups a listing of an index's shared logs by log.
 pub fn group_shared_objects(
@@ -46,6 +47,8 @@ pub struct SharedGarbage {
     pub obsolete_paths: Vec<String>,
     /// The other ones, each with the number of such sections.
     pub obsolete_section_counts: BTreeMap<String, usize>,
+    /// Of all objects.
+    pub proofs: SectionProofs,
 }
 
 /// Decides for the section of the same shard that is `distance` segments before `section`.
@@ -81,7 +84,13 @@ pub async fn find_shared_garbage(
                 .await
             {
                 Ok(Some(ref object)) if let Some(segment) = &object.segment => {
-                    last_read = Some((position.sequence, segment.clone()));
+                    for section in &segment.sections {
+                        (garbage.proofs).add_section(&position.to_path(directory), section);
+                    }
+                    // Only the preceding object shows how far the log of a stopped owner was durable.
+                    let has_stopped_owner = (segment.sections.iter())
+                        .any(|section| section.is_last && find_durable_end(section).is_none());
+                    last_read = (!has_stopped_owner).then(|| (position.sequence, segment.clone()));
                     ([Some(segment.clone()), object.repeated_segment.clone()], 0)
                 }
                 _ => continue,
@@ -140,16 +149,4 @@ pub async fn remove_obsolete_sections(store: &Store, path: &str, log_starts: &Lo
         is_clean.then_some(())
     };
     replace_object.await.is_some()
-}
-
-/// Returns whether [`remove_obsolete_sections`] has replaced the object, which changes its modification time.
-pub(crate) async fn has_removed_sections(store: &Store, directory: &str, sequence: u64) -> bool {
-    directory.contains(SHARED_LOG_INFIX)
-        && (SharedObject::read_object(store, directory, sequence, 0).await).is_ok_and(|object| {
-            let segments = object
-                .iter()
-                .flat_map(|object| object.segment.iter().chain(&object.repeated_segment));
-            (segments.flat_map(|segment| &segment.sections))
-                .any(|section| section.object.is_empty())
-        })
 }

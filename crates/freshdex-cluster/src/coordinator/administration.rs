@@ -186,7 +186,7 @@ impl Coordinator {
                 return drop(sender.send(Ok(AdministrationReply::Members(context.list_members()))));
             }
             Administration::GetStatus => {
-                let mut status = self.get_status(context.now);
+                let mut status = self.get_status(context);
                 let outage = self.renewal.describe_store_outage(context);
                 if let Some(reason) = outage.or_else(|| self.describe_stalled_put(context.now)) {
                     status.health = status.health.min(Health::Yellow);

@@ -12,7 +12,7 @@ use super::Coordinator;
 use super::health::Symptom;
 use super::placement::{ShardCondition, get_desired_replica_count};
 use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
-use crate::replica::BLOCKED_MAINTENANCE_PREFIX;
+use crate::rpc::Context;
 
 /// A write fails after this long.
 const STALLED_PUT_AGE: Duration = Duration::from_secs(10);
@@ -35,13 +35,13 @@ impl Coordinator {
         })
     }
 
-    pub(super) fn get_status(&self, now: Time) -> ClusterStatus {
+    pub(super) fn get_status(&self, context: &Context) -> ClusterStatus {
         let mut shards = Vec::new();
         for index in self.state.list_visible_indexes() {
             shards.extend(
                 index
                     .list_placements()
-                    .map(|(key, placement)| self.get_shard_status(now, index, key, placement)),
+                    .map(|(key, placement)| self.get_shard_status(context, index, key, placement)),
             );
         }
         let mut nodes: Vec<_> = self
@@ -64,7 +64,7 @@ impl Coordinator {
             term: self.state.term,
             cluster_version: self.renewal.get_durable().state.cluster_version,
             nodes,
-            node_states: self.list_node_states(now),
+            node_states: self.list_node_states(context.now),
             merges_paused: self.state.merges_paused,
             shards,
         }
@@ -251,7 +251,7 @@ impl Coordinator {
 
     fn get_shard_status(
         &self,
-        now: Time,
+        context: &Context,
         index: &IndexState,
         key: ShardKey,
         placement: &Placement,
@@ -261,12 +261,14 @@ impl Coordinator {
         let shard = &progress.shards[key.shard_id as usize];
         let successor = placement
             .owner
-            .filter(|_| shard.is_in_handover(now, placement));
+            .filter(|_| shard.is_in_handover(context.now, placement));
         condition.is_owner_active |= successor.is_some();
         let is_serving = |node_id: &NodeId| condition.serving_replicas.contains(node_id);
         let (standbys, recovering_standbys): (Vec<_>, Vec<_>) =
             placement.standbys.iter().copied().partition(is_serving);
-        let (health, reason) = match self.find_outage_reason(key, placement, &condition) {
+        let outage_reason = (self.find_outage_reason(key, placement, &condition))
+            .or_else(|| context.pool_losses.get(&key).cloned());
+        let (health, reason) = match outage_reason {
             Some(reason) => (Health::Red, Some(reason)),
             None => match self.find_degradation_reason(index, key, placement, &condition) {
                 Some(reason) => (Health::Yellow, Some(reason)),
@@ -279,10 +281,8 @@ impl Coordinator {
             },
         };
         let health = match &shard.warning {
-            Some(warning) if warning.starts_with(BLOCKED_MAINTENANCE_PREFIX) => {
-                health.min(Health::Yellow)
-            }
-            _ => health,
+            Some(_) => health.min(Health::Yellow),
+            None => health,
         };
         let reasons = reason.into_iter().chain(shard.warning.clone());
         let reason = reasons.reduce(|reason, warning| format!("{reason}; {warning}"));

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::{Executor, TaskHandle};
 use freshdex_wal::store::RequestClass;
-use freshdex_wal::{LogPosition, LogStream, is_beyond_seal, read_stream};
+use freshdex_wal::{LogPosition, LogStream, read_stream};
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 
@@ -102,7 +102,7 @@ impl LogReader {
         let read_manifest = || self.storage.read_stored_manifest();
         let manifest = self.events.retry_operation(read_manifest).await;
         let table_position = self.storage.position_marker.get_table_position();
-        if table_position.is_some_and(|position| is_beyond_seal(position, &manifest.epoch_ends)) {
+        if (manifest.to_sealed_epochs()).may_lack_batches(table_position, self.received_through) {
             return Err(Error::unavailable(
                 "it has applied batches that the log has lost",
             ));

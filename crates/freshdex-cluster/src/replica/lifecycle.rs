@@ -283,7 +283,7 @@ impl Replica {
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
         engine.storage.signals.lock().steady_time = participant.read_steady_time(context);
         engine.storage.signals.lock().log_pool = None;
-        let epoch_ends = manifest.value.epoch_ends.clone();
+        let sealed_epochs = manifest.value.to_sealed_epochs();
         let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
         let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(
@@ -293,7 +293,7 @@ impl Replica {
             events,
             maintenance,
         ));
-        owner.stream.epoch_ends = epoch_ends;
+        owner.stream.sealed_epochs = sealed_epochs;
         if epoch > 1 {
             owner.stream.expect_returning_replica(context);
         }

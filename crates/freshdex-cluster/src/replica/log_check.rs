@@ -9,24 +9,27 @@ use std::sync::{Arc, Weak};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result, ShardId, Timestamp};
 use freshdex_wal::{
-    Epoch, EpochEnds, LogContent, LogLayout, LogListing, LogPosition, Store, count_lost_objects,
-    create_repair_marker, find_repair_marker, get_shared_directory, is_link_size, is_repair_marker,
-    is_seal_size, list_log, list_pools, list_seal_positions, read_last_records,
+    Epoch, EpochEnds, ListedPool, LogContent, LogLayout, LogListing, LogPosition, SectionProofs,
+    Store, count_lost_objects, create_repair_marker, find_repair_marker, get_shared_directory,
+    is_link_size, is_repair_marker, is_seal_size, list_log, list_pools, list_seal_positions,
+    read_last_records,
 };
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::ReplicaHost;
 use super::log_positions::LogPositions;
+use super::pool_recovery::{PoolReads, PooledLog};
 use super::storage::manifest::{Manifest, ManifestObject, is_probe_file};
+use super::storage::shared_log_roots::read_section_proofs;
 use crate::catalog::{IndexState, ShardKey, get_index_directory};
 use crate::commit::log_bounds::LogBounds;
-use crate::commit::record::decode_log;
+use crate::commit::record::{ReplayedLog, decode_log};
 use crate::commit::{BatchId, Participant, Payload};
 
-/// Segments of version 1 have no bounds, so the committed batches in this many serve instead.
-const VERSION_1_SEGMENT_COUNT: usize = 256;
+/// Segments of version 1 and the copies from a pool have no bounds, so the committed batches in this many serve instead.
+const UNBOUNDED_SEGMENT_COUNT: usize = 256;
 
 /// How far a replica has come.
 #[derive(Clone, Copy)]
@@ -56,7 +59,7 @@ pub(crate) struct LogRequirements {
     flushed_through: Timestamp,
     /// A log has operations of a client.
     has_operations: bool,
-    /// The commit timestamps and participants of the last batches. Only logs of version 1 depend on them.
+    /// The commit timestamps and participants of the last batches. Only logs without bounds depend on them.
     committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
     /// A segment of the claimed shard that was durable, according to a node's cache.
     pub(super) cached_position: Option<LogPosition>,
@@ -66,25 +69,30 @@ pub(crate) struct LogRequirements {
     repairs: BTreeMap<ShardId, Option<LogPosition>>,
     /// Of each shard's manifest.
     sealed_timestamps: Arc<BTreeMap<ShardId, BTreeMap<Epoch, Timestamp>>>,
+    sections: Arc<SectionProofs>,
 }
 
 impl LogRequirements {
     /// Skips what it cannot read, which the shard that needs it reports.
-    pub(crate) async fn read_index(store: &Store, index: &IndexState) -> Self {
-        Self::read_with_positions(store, index, LogPositions::default()).await
+    pub(crate) async fn read_index(store: &Store, pools: &PoolReads, index: &IndexState) -> Self {
+        Self::read_with_positions(store, pools, index, LogPositions::default(), true).await
     }
 
     async fn read_with_positions(
         store: &Store,
+        pools: &PoolReads,
         index: &IndexState,
         positions: LogPositions,
+        may_share_logs: bool,
     ) -> Self {
         let keys: Vec<_> = index.list_placements().map(|(key, _)| key).collect();
         let reads = keys
             .into_iter()
-            .map(|key| Self::read_shard(store, index, key, &positions));
+            .map(|key| Self::read_shard(store, pools, index, key, &positions));
+        let read_sections = may_share_logs.then(|| read_section_proofs(store, index.index.id));
+        let (shards, sections) = futures::join!(join_all(reads), OptionFuture::from(read_sections));
         let mut requirements = Self::default();
-        for shard in join_all(reads).await.into_iter().flatten() {
+        for shard in shards.into_iter().flatten() {
             requirements.repairs.extend(shard.repairs);
             Arc::make_mut(&mut requirements.sealed_timestamps)
                 .extend(Arc::unwrap_or_clone(shard.sealed_timestamps));
@@ -97,12 +105,14 @@ impl LogRequirements {
         }
         Self {
             positions: Arc::new(positions),
+            sections: Arc::new(sections.unwrap_or_default()),
             ..requirements
         }
     }
 
     async fn read_shard(
         store: &Store,
+        pools: &PoolReads,
         index: &IndexState,
         key: ShardKey,
         positions: &LogPositions,
@@ -110,9 +120,11 @@ impl LogRequirements {
         let manifest = ManifestObject::new(store, index, key).read_manifest().await;
         let manifest = manifest.unwrap_or_default();
         let directory = key.to_wal_directory();
-        let segment_count = match manifest.table.get_format_version() {
-            1 => VERSION_1_SEGMENT_COUNT,
-            _ => 1,
+        let has_unflushed_copy =
+            manifest.pooled_timestamps.keys().next_back() >= Some(&manifest.replay_point.epoch);
+        let segment_count = match manifest.table.get_format_version() == 1 || has_unflushed_copy {
+            true => UNBOUNDED_SEGMENT_COUNT,
+            false => 1,
         };
         let (start, ends) = (manifest.replay_point, &manifest.epoch_ends);
         let listing = list_log(store, &directory, start, ends).await;
@@ -124,8 +136,18 @@ impl LogRequirements {
             && manifest.replaced_claim.is_none()
             && manifest.epoch == index.shards[key.shard_id as usize].epoch;
         let repair = (key.shard_id, last_position.filter(|_| has_running_owner));
-        let records = read_last_records(store, &listing, ends, segment_count);
-        let log = decode_log(&records.await?)?;
+        let mut records = read_last_records(store, &listing, ends, segment_count).await?;
+        if let Some(id) = manifest.log_pool
+            && let Ok(pool) = pools.read_pool(store, id, false).await
+        {
+            let last_position = records.last().map(|(position, _)| *position);
+            let mut fragments = pool.list_records(key.into())?;
+            fragments.retain(|(position, _)| {
+                Some(*position) > last_position && !ends.contains_key(&position.epoch)
+            });
+            records.extend(fragments);
+        }
+        let log = decode_log(&records)?;
         let has_operations = (log.prepares.iter())
             .any(|prepare| matches!(prepare.batch.payload, Payload::Operations(_)));
         let committed_batches = log.prepares.into_iter().filter_map(|prepare| {
@@ -139,6 +161,7 @@ impl LogRequirements {
             bounds: log.bounds,
             cached_position: None,
             positions: Arc::default(),
+            sections: Arc::default(),
             repairs: BTreeMap::from_iter(needs_repair.then_some(repair)),
             sealed_timestamps: Arc::new(
                 [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
@@ -156,7 +179,9 @@ impl LogRequirements {
     }
 
     /// Returns whether the stored log lacks a batch that another shard has committed. Garbage collection keeps the
-    /// last prepare, so this needs no replay point. Only the manifest tells whether a pool has later ones.
+    /// last prepare, so this needs no replay point.
+    ///
+    /// A single lost object that a later one proves does not count, because the log is unreadable until it is back.
     async fn is_log_below_bound(&self, store: &Store, key: ShardKey, listing: &LogListing) -> bool {
         let bound = self.bounds.get_bound(key.shard_id);
         if bound == Timestamp::ZERO || listing.has_unread_link {
@@ -164,8 +189,18 @@ impl LogRequirements {
         }
         let records = read_last_records(store, listing, &EpochEnds::new(), usize::MAX).await;
         let log = records.and_then(|records| decode_log(&records));
-        log.is_ok_and(|log| (log.prepares.iter()).all(|prepare| prepare.prepare_timestamp < bound))
-            && list_pools(store).await.is_empty()
+        let Ok(ReplayedLog { prepares, .. }) = log else {
+            return false;
+        };
+        if (prepares.iter()).any(|prepare| prepare.prepare_timestamp >= bound) {
+            return false;
+        }
+        let Some(last) = prepares.iter().map(|prepare| prepare.position).max() else {
+            return true;
+        };
+        let no_ends = EpochEnds::new();
+        let suffix = list_log(store, &key.to_wal_directory(), last, &no_ends).await;
+        count_lost_objects(store, [&suffix, &suffix], &no_ends).await != 1
     }
 
     /// Returns the committed batches that a replica at `position` has yet to read from its log.
@@ -231,6 +266,17 @@ impl LogRequirements {
         Ok(())
     }
 
+    /// Fails if a shared log has durable sections that the shard `key` was sealed without.
+    pub(crate) fn verify_epoch_ends(&self, key: ShardKey, epoch_ends: &EpochEnds) -> Result<()> {
+        let mut ends = list_seal_positions(epoch_ends);
+        match ends.find_map(|end| self.sections.find_witness(key.shard_id, end)) {
+            Some(witness) => Err(Error::internal(format!(
+                "{witness} continues an epoch that was sealed before it, so the shard lacks its writes"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Fails if `content`, which was read from `position` on after these requirements, lacks something.
     pub(crate) fn verify_log(
         &self,
@@ -257,6 +303,14 @@ impl LogRequirements {
                 end,
                 "a node's cache shows that it was written",
             ));
+        }
+        for epoch in content.epochs.iter().filter(|epoch| !epoch.is_sealed) {
+            if let Some(witness) = self.sections.find_witness(key.shard_id, epoch.end) {
+                return Err(create_error(
+                    epoch.end,
+                    &format!("{witness} was written after it"),
+                ));
+            }
         }
         // The batches that the log lacks can no longer be replayed, and the owner reports their segments.
         if content.has_replaced_seal {
@@ -287,11 +341,18 @@ impl LogRequirements {
 }
 
 /// Fails while the log has a repair marker.
-pub(crate) fn check_repair_marker(content: &LogContent) -> Result<()> {
-    match &content.repair_marker {
-        Some(path) => Err(describe_repair("the log has lost segments", path)),
-        None => Ok(()),
-    }
+pub(crate) fn check_repair_marker(
+    content: &LogContent,
+    pooled_log: Option<&PooledLog>,
+) -> Result<()> {
+    let Some(path) = &content.repair_marker else {
+        return Ok(());
+    };
+    let loss = Error::unavailable("the log has lost segments");
+    let loss = pooled_log
+        .into_iter()
+        .fold(loss, |loss, log| log.describe_loss(loss));
+    Err(describe_repair(&loss.message, path))
 }
 
 pub(super) fn describe_repair(loss: &str, marker_path: &str) -> Error {
@@ -337,7 +398,7 @@ fn get_probe_prefix(directory: &str) -> String {
 /// Lists `directory`. Returns `None` unless each endpoint shows an object that was written just before.
 ///
 /// A repair marker needs such a listing, because only the operator can undo it.
-async fn list_with_probes(store: &Store, directory: &str) -> Option<Vec<(String, u64)>> {
+pub(super) async fn list_with_probes(store: &Store, directory: &str) -> Option<Vec<(String, u64)>> {
     let mut probe_paths = Vec::<String>::new();
     let mut candidates = (0..).map(|number| format!("{}-{number}", get_probe_prefix(directory)));
     for _ in store.split_endpoints() {
@@ -466,8 +527,9 @@ pub(super) async fn is_log_lost(
     index: &IndexState,
     key: ShardKey,
     requirements: &LogRequirements,
-    may_have_pool: bool,
 ) -> bool {
+    // Only the manifest tells whether a pool has later records. A pool is drained only after they have been copied.
+    let may_have_pool = !list_pools(store).await.iter().all(ListedPool::is_drained);
     let directory = key.to_directory();
     let probe_prefix = get_probe_prefix(&directory);
     let files_prefix = format!("{directory}/files/");
@@ -532,7 +594,18 @@ impl RequirementReads {
                     positions: Arc::new(positions),
                     ..LogRequirements::default()
                 },
-                _ => LogRequirements::read_with_positions(store, index, positions).await,
+                shard_count => {
+                    let (pools, may_share_logs) =
+                        (&host.pool_reads, host.config.shares_logs(shard_count));
+                    LogRequirements::read_with_positions(
+                        store,
+                        pools,
+                        index,
+                        positions,
+                        may_share_logs,
+                    )
+                    .await
+                }
             }
         });
         read.await.clone()

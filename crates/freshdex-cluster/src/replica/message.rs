@@ -85,10 +85,11 @@ pub(crate) struct ReplicaReport {
     pub failure: Option<String>,
 }
 
-/// A coordinator takes a warning for a failure below cluster version 4.
+/// A warning makes the shard yellow. A coordinator of release 0.3.0 only shows it, and takes it for a failure below
+/// cluster version 4.
 pub(super) const WARNING_PREFIX: &str = "warning: ";
 
-/// Starts a warning that makes the shard yellow. A coordinator of an earlier release only shows it.
+/// Starts the warning of an owner with a full disk or failing jobs.
 pub(crate) const BLOCKED_MAINTENANCE_PREFIX: &str = "maintenance is blocked on node ";
 
 impl ReplicaReport {

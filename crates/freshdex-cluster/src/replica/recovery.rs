@@ -1,15 +1,16 @@
 //! Opens a replica from the store, and takes a shard over from its former owners.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::{Error, ErrorKind, Result, Timestamp};
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
 use freshdex_wal::{
-    Epoch, LogListing, LogPosition, Store, Versioned, is_beyond_seal, list_log,
-    list_unrecorded_ends, read_listed_log,
+    Epoch, LogContent, LogListing, LogPosition, Store, Versioned, list_log, list_unrecorded_ends,
+    read_listed_log,
 };
 use futures::FutureExt;
 use futures::future::OptionFuture;
@@ -23,16 +24,14 @@ use super::log_check::{
     is_log_partly_lost, is_segment_lost, start_repair,
 };
 use super::lost_table::find_lost_object;
-use super::pool_recovery::{prefetch_pool, recover_pooled_segments};
+use super::pool_recovery::{PooledLog, find_open_pool};
 use super::storage::ReplicaStorage;
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::opening::LoadPurpose;
 use super::{EventSender, ReplicaEvent};
+use crate::commit::BatchId;
 use crate::commit::record::{ReplayedLog, decode_log};
 use crate::rpc::Context;
-
-/// With this many indexes, a node of release 0.3.0 has written a pool.
-const RELEASED_POOLING_INDEX_COUNT: usize = 16;
 
 /// A seal in a shared log fences its other shards too, so a former owner that still has some gets this long to leave it.
 const SHARED_LOG_LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,6 +59,8 @@ pub(super) struct OpenReplica {
     position: ReplicaPosition,
     /// Its batches are in the log up to this segment.
     log_position: Option<LogPosition>,
+    /// The commit timestamps of its batches whose prepares are not before `position.replay_point`.
+    last_batches: BTreeMap<BatchId, Timestamp>,
     /// It has kept up with the acknowledged batches, so it does not depend on the store for them.
     is_in_sync: bool,
     /// Set in a handover.
@@ -119,8 +120,16 @@ impl OpenReplica {
     }
 
     pub(super) fn new(context: &Context, engine: &Engine, tail: Option<TailReceiver>) -> Self {
+        let history = &engine.history;
+        let flushed_timestamp = engine.storage.get_manifest().table.get_flushed_timestamp();
+        let batches = history.read_stream(flushed_timestamp).into_iter().flatten();
+        let last_batches =
+            batches.filter(|(batch, _)| batch.replay_point >= history.get_replay_point());
         Self {
             tail,
+            last_batches: BTreeMap::from_iter(
+                last_batches.map(|(batch, _)| (batch.id, batch.timestamp)),
+            ),
             manifest: engine.storage.get_manifest(),
             position: ReplicaPosition {
                 received_through: engine.history.get_last_timestamp(),
@@ -131,6 +140,14 @@ impl OpenReplica {
             is_in_sync: engine.is_in_sync(context),
         }
     }
+}
+
+/// Returns whether `content` lacks one of `batches`. A position does not show that, because a pool has a part of a segment.
+fn lacks_batch(content: &LogContent, mut batches: BTreeMap<BatchId, Timestamp>) -> Result<bool> {
+    for prepare in decode_log(content.list_records())?.prepares {
+        batches.remove(&prepare.batch.id);
+    }
+    Ok(!batches.is_empty())
 }
 
 /// Opens the newest manifest's table.
@@ -176,7 +193,6 @@ pub(super) async fn take_over_shard(
     if tail.is_none() {
         start_sealing();
     }
-    prefetch_pool(host, &installed);
     let mut object = ManifestObject::new(store, &index, key);
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
@@ -194,12 +210,10 @@ pub(super) async fn take_over_shard(
         start_sealing();
     }
     let is_handed_over = (early_log.as_ref()).is_some_and(EarlyLog::is_sealed);
-    let may_have_pool = host.endpoint.state.load().indexes.len()
-        >= RELEASED_POOLING_INDEX_COUNT.min(host.config.min_pooling_index_count);
     let mut manifest = match claim {
         Ok(Some(manifest)) => host.complete_restore(key, manifest).await?,
         Ok(None) => return Ok(None),
-        Err(loss) if is_log_lost(store, &index, key, &requirements, may_have_pool).await => {
+        Err(loss) if is_log_lost(store, &index, key, &requirements).await => {
             return Err(start_repair(store, key, LogPosition::START, epoch, loss).await);
         }
         Err(error) => return Err(error),
@@ -208,12 +222,22 @@ pub(super) async fn take_over_shard(
     let mut is_open = false;
     let epoch_ends = &manifest.value.epoch_ends;
     let table_position = replica.as_ref().and_then(|replica| replica.log_position);
-    let has_lost_batches = table_position.is_some_and(|last| is_beyond_seal(last, epoch_ends));
+    let has_lost_batches = replica.as_ref().is_some_and(|replica| {
+        (manifest.value.to_sealed_epochs())
+            .may_lack_batches(table_position, replica.position.received_through)
+    });
     let unsealed_epoch = manifest.value.replaced_claim.map(|(epoch, _)| epoch);
     requirements.cached_position = (requirements.positions.find_position(key, &manifest.value))
         .max(table_position.filter(|last| Some(last.epoch) == unsealed_epoch));
-    match replica.map(|replica| replica.position) {
-        Some(open) if open.received_through >= position.received_through && !has_lost_batches => {
+    let mut last_batches = BTreeMap::new();
+    match replica.map(|replica| (replica.position, replica.last_batches)) {
+        Some((open, batches))
+            if open.received_through >= position.received_through && !has_lost_batches =>
+        {
+            last_batches.extend(
+                (batches.into_iter())
+                    .filter(|(_, timestamp)| *timestamp > position.received_through),
+            );
             position.received_through = open.received_through;
             position.replay_point = position.replay_point.max(open.replay_point);
             is_open = true;
@@ -275,10 +299,27 @@ pub(super) async fn take_over_shard(
                 .await;
             }
             let mut content = content?;
+            let mut pooled_log = None;
             if !content.has_later_epoch {
-                let last = start.max(requirements.cached_position.unwrap_or(start));
-                recover_pooled_segments(host, store, key, &manifest.value, last, &mut content)
-                    .await?;
+                if let Some(id) = find_open_pool(&manifest.value, &content) {
+                    let marker_path = content.repair_marker.as_ref();
+                    let read = host.pool_reads.read_pool(store, id, marker_path.is_none());
+                    let pool = read.await.map_err(|loss| {
+                        needs_repair_marker = loss.needs_repair_marker;
+                        match marker_path {
+                            Some(path) => describe_repair(&loss.error.message, path),
+                            None => loss.error,
+                        }
+                    })?;
+                    let last = start.max(requirements.cached_position.unwrap_or(start));
+                    let log = pooled_log.insert(PooledLog::new(key, &content, pool, last));
+                    content = log.complete_log(store, false).await?;
+                }
+                let lacks_fragment = pooled_log.is_some() && lacks_batch(&content, last_batches)?;
+                if lacks_fragment && Some(start.epoch) == unsealed_epoch {
+                    requirements.cached_position =
+                        content.find_end().max(requirements.cached_position);
+                }
                 // The operator has accepted the loss, or an earlier claimant has sealed the log.
                 let end = Some(content.find_end().unwrap_or(start));
                 let lacks_segment = |last: LogPosition| {
@@ -286,7 +327,7 @@ pub(super) async fn take_over_shard(
                         .any(|read| read.end.epoch == last.epoch && read.end <= last)
                 };
                 if is_open
-                    && table_position.is_some_and(lacks_segment)
+                    && (lacks_fragment || table_position.is_some_and(lacks_segment))
                     && requirements.cached_position < end
                     && content.repair_marker.is_none()
                 {
@@ -296,6 +337,8 @@ pub(super) async fn take_over_shard(
                     ));
                 }
                 if let Err(error) = requirements.verify_log(key, position, &content) {
+                    let error =
+                        (pooled_log.iter()).fold(error, |error, log| log.describe_loss(error));
                     // Storing the marker again could undo its deletion during this attempt.
                     if let (Some(path), None) = (&content.repair_marker, unsealed_epoch) {
                         return Err(describe_repair(&error.message, path));
@@ -319,33 +362,57 @@ pub(super) async fn take_over_shard(
                     needs_repair_marker = is_log_end_lost(store, other, last_position).await;
                     return Err(error);
                 }
-                check_repair_marker(&content)?;
+                check_repair_marker(&content, pooled_log.as_ref())?;
                 requirements.check_other_repairs(key)?;
                 requirements.verify_other_seals(key, position, &content)?;
             }
-            Ok::<_, Error>((content, charge))
+            let record_count = content.list_records().count();
+            if let Some(log) = &pooled_log {
+                content = log.complete_log(store, true).await?;
+            }
+            Ok::<_, Error>((content, record_count, pooled_log, charge))
         };
         // The log is verified also if the table cannot be opened, because its repair may begin before the next attempt.
-        let ((mut content, _charge), table) = futures::try_join!(verify, open.map(Ok))?;
+        let ((mut content, record_count, pooled_log, _charge), table) =
+            futures::try_join!(verify, open.map(Ok))?;
         let table = table?;
         if content.has_later_epoch {
             return Ok(None);
         }
-        let record_count = content.list_records().count();
         content.seal_epochs(store).await?;
         if content.list_records().count() > record_count {
             requirements.verify_other_seals(key, position, &content)?;
         }
-        Ok(Some((decode_log(content.list_records())?, content, table)))
+        Ok(Some((
+            decode_log(content.list_records())?,
+            content,
+            pooled_log,
+            table,
+        )))
     };
-    let (replayed, ()): (Result<_>, _) =
-        futures::join!(replay_log, create_directory_marker(store, key, epoch));
+    let list_ancestors =
+        (manifest.value).restore_ancestor_ends(store, key.shard_id, index.shards.len() as u32);
+    let (replayed, ancestors, ()): (Result<_>, _, _) = futures::join!(
+        replay_log,
+        list_ancestors,
+        create_directory_marker(store, key, epoch)
+    );
+    manifest.value.ancestors = ancestors;
     // A later owner may have deleted segments while this process was paused, which would look like the log's end or
     // like a loss. Both results therefore count only if the manifest still has this claim.
     match replayed {
-        Ok(Some((log, content, table))) => {
+        Ok(Some((log, content, pooled_log, table))) => {
             let timestamps = log.prepares.iter().map(|prepare| prepare.prepare_timestamp);
             let logged_through = timestamps.fold(position.received_through, Ord::max);
+            if let Some(pooled_log) = pooled_log {
+                let commit_timestamps = log
+                    .prepares
+                    .iter()
+                    .filter_map(|prepare| prepare.commit_timestamp);
+                let replayed_through = commit_timestamps.fold(logged_through, Ord::max);
+                (manifest.value.pooled_timestamps).insert(epoch - 1, replayed_through);
+                (manifest.value.pool_ends).extend(pooled_log.find_replayed_end(&content)?);
+            }
             // A takeover without an open table also replays the epochs before this replica's replay point.
             let (start, end_epoch) = (manifest.value.replay_point, position.replay_point.epoch);
             let skipped_ends =

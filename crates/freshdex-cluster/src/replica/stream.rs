@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
-use freshdex_wal::{Epoch, EpochEnds, is_beyond_seal};
+use freshdex_wal::Epoch;
 
 use super::catch_up::CatchUpPass;
 use super::engine::Engine;
 use super::schedule::HOUSEKEEPING_BYTES;
+use super::storage::manifest::SealedEpochs;
 use super::{EventSender, Replication, StreamMessage, Subscription};
 use crate::catalog::{NodeId, ShardKey, Watermark};
 use crate::commit::history::History;
@@ -52,8 +53,7 @@ pub(super) struct StreamSender {
     /// Until then, the store keeps the log for a replica that was lost.
     replacement_deadline: Time,
     flush_limit_end_time: Time,
-    /// Of the epochs before the owner's.
-    pub epoch_ends: EpochEnds,
+    pub sealed_epochs: SealedEpochs,
     pub catch_up_pressure: CatchUpPressure,
 }
 
@@ -83,7 +83,10 @@ impl StreamSender {
             gap_stream_id,
             log_position,
         } = *subscription;
-        if log_position.is_some_and(|position| is_beyond_seal(position, &self.epoch_ends)) {
+        if self
+            .sealed_epochs
+            .may_lack_batches(log_position, received_through)
+        {
             return context.send_message(
                 standby,
                 StreamMessage::StreamExpired {

@@ -61,6 +61,8 @@ pub(crate) struct Context {
     pub unhealthy_nodes: BTreeSet<NodeId>,
     /// The members that have refused a connection and sent no control message since, with that time on the lease clock.
     pub refusal_times: BTreeMap<NodeId, Time>,
+    /// On the coordinator, the reason of each shard that may lack writes which a pool has.
+    pub pool_losses: BTreeMap<ShardKey, String>,
     /// Messages from this node to itself.
     pub(crate) local_messages: VecDeque<(NotificationKind, Body)>,
     /// The earliest time at which a component has asked to be polled.
@@ -102,6 +104,7 @@ impl Context {
             publications: BTreeMap::new(),
             unhealthy_nodes: BTreeSet::new(),
             refusal_times: BTreeMap::new(),
+            pool_losses: BTreeMap::new(),
             local_messages: VecDeque::new(),
             wake_time: Time::ZERO,
             report_time: Time::ZERO,

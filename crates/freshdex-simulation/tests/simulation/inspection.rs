@@ -22,7 +22,7 @@ const TOPOLOGY: Topology = Topology {
 };
 
 /// Inspects shard 0 of the index `name` in a store that has `objects`.
-async fn inspect_objects(objects: Objects, name: &str) -> Result<ShardInspection> {
+pub(crate) async fn inspect_objects(objects: Objects, name: &str) -> Result<ShardInspection> {
     let bucket = Arc::new(InMemory::new());
     let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
     let store = Store::new(vec![bucket.clone()], runtime.clone(), Arc::default());

@@ -21,6 +21,7 @@ use freshdex_simulation::read_durable_end;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::sleep;
 
+use crate::inspection::inspect_objects;
 use crate::{Fixture, SECOND, Topology, run_directed_with_config};
 
 pub(crate) type Objects = BTreeMap<String, Bytes>;
@@ -136,6 +137,18 @@ impl Fixture {
         ensure!(
             shard.health == Health::Red && has_reason,
             "expected red for {expected_text:?}: {shard:?}"
+        );
+        Ok(())
+    }
+
+    /// Fails unless `inspect` reports a problem of shard 0 that contains `expected_text`.
+    async fn check_inspected_problem(&self, expected_text: &str) -> Result<()> {
+        let objects = self.workload.cluster.store.list_objects();
+        let inspection = inspect_objects(objects, &self.workload.index.definition.name).await?;
+        let mut problems = inspection.problems.iter();
+        ensure!(
+            problems.any(|problem| problem.message.contains(expected_text)),
+            "expected a problem with {expected_text:?}: {inspection}"
         );
         Ok(())
     }

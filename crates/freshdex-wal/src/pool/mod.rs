@@ -5,11 +5,18 @@
 //! fragments at the segment's position where it would have stored a seal. No other reader of a log needs the pool.
 //!
 //! Invariant: while a shard's log lacks a segment with a voted fragment, its stored manifest names that fragment's pool.
+//!
+//! A pool's seals fence its writer, and end no shard's log. A shard that waits for a repair therefore reads the objects
+//! that are put back over the seals of other shards' claimants.
 
 mod format;
+mod garbage;
+mod listing;
 mod reader;
 mod writer;
 
 pub use format::{Fragment, POOLS_DIRECTORY, PoolId, PoolMember};
-pub use reader::{ListedPool, PoolContent, list_pools};
+pub use garbage::{FragmentLocation, PoolObject};
+pub use listing::{ListedPool, list_pools};
+pub use reader::PoolContent;
 pub use writer::{FragmentEnd, PoolWriter};

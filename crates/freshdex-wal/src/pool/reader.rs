@@ -3,105 +3,26 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Buf;
+use bytes::Bytes;
 use freshdex_core::{Error, Result};
 
-use super::format::{Fragment, POOLS_DIRECTORY, PartialSegment, PoolId, PoolMember};
+use super::format::{Fragment, PartialSegment, PoolId, PoolMember};
+use super::listing::ListedPool;
 use crate::fencing::create_object;
-use crate::layout::LogListing;
-use crate::reader::{
-    LogContent, parse_segments, read_listed_log, read_repeated_records, read_segment,
-};
+use crate::reader::{LogContent, read_listed_log, read_repeated_records};
 use crate::repair::EpochEnds;
-use crate::section::get_shared_position;
-use crate::segment::{LogPosition, is_seal_size};
+use crate::segment::{LogPosition, decode_segment, is_seal_size};
 use crate::store::Store;
-
-/// The shards' own logs have all segments of the pool, or are sealed. The marker is kept like a seal.
-const DRAIN_MARKER_SUFFIX: &str = "/drained";
 
 /// A running writer deletes objects while they are read.
 const MAX_READ_ATTEMPT_COUNT: usize = 3;
 
-/// The objects in the directory of a pool.
-pub struct ListedPool {
-    pub id: PoolId,
-    objects: Vec<(String, u64)>,
-}
-
-pub async fn list_pools(store: &Store) -> Vec<ListedPool> {
-    let mut pools = BTreeMap::<_, Vec<_>>::new();
-    for object in store.list_objects(POOLS_DIRECTORY).await {
-        if let Some(id) = PoolId::parse_path(&object.0) {
-            pools.entry(id).or_default().push(object);
-        }
-    }
-    (pools
-        .into_iter()
-        .map(|(id, objects)| ListedPool { id, objects }))
-    .collect()
-}
-
-impl ListedPool {
-    async fn list_objects(store: &Store, id: PoolId) -> Self {
-        let objects = store.list_objects(&id.to_string()).await;
-        Self { id, objects }
-    }
-
-    pub fn is_drained(&self) -> bool {
-        (self.objects.iter()).any(|(path, _)| path.ends_with(DRAIN_MARKER_SUFFIX))
-    }
-
-    fn list_segments(&self) -> impl DoubleEndedIterator<Item = LogPosition> {
-        let sizes = parse_segments(&self.objects, LogPosition::START).into_iter();
-        sizes.filter_map(|(position, size_bytes)| (!is_seal_size(size_bytes)).then_some(position))
-    }
-
-    /// Returns the start and the durable end that the last segment records.
-    async fn read_bounds(&self, store: &Store) -> Result<[LogPosition; 2]> {
-        let id = self.id;
-        let last = self.list_segments().next_back().ok_or_else(|| {
-            Error::unavailable(format!(
-                "the objects in {id} are missing: a manifest names that pool; put them back, the newest first"
-            ))
-        })?;
-        let path = id.to_path(last.sequence);
-        let mut segment =
-            (read_segment(store, &id.to_string(), last, 0).await?).ok_or_else(|| {
-                Error::unavailable(format!("object {path} is missing: it was listed"))
-            })?;
-        let start = segment
-            .records
-            .pop()
-            .and_then(|mut record| record.try_get_u64_le().ok());
-        let start =
-            start.ok_or_else(|| Error::internal(format!("WAL segment {path} records no start")))?;
-        Ok([start, segment.durable_end].map(get_shared_position))
-    }
-
-    /// Returns the segments that no reader needs. The writer deletes most of them itself.
-    pub async fn list_obsolete_paths(&self, store: &Store) -> Result<Vec<String>> {
-        let start = match self.is_drained() {
-            true => u64::MAX,
-            false => self.read_bounds(store).await?[0].sequence,
-        };
-        let sequences = self.list_segments().map(|position| position.sequence);
-        Ok((sequences.filter(|sequence| *sequence < start))
-            .map(|sequence| self.id.to_path(sequence))
-            .collect())
-    }
-
-    /// Each segment of the sealed pool must be in its shard's own log, or no longer be needed.
-    pub async fn mark_as_drained(&mut self, store: &Store) {
-        let path = format!("{}{DRAIN_MARKER_SUFFIX}", self.id);
-        store.put_object(&path, "drained".into()).await;
-        self.objects.push((path, 0));
-    }
-}
-
 /// The segments that a pool has not released.
 pub struct PoolContent {
-    id: PoolId,
+    /// Its last listing.
+    listing: ListedPool,
+    /// The sequence after the last segment that was read. `None` if the pool is drained.
+    pub end: Option<u64>,
     segments: BTreeMap<PoolMember, BTreeMap<LogPosition, PartialSegment>>,
 }
 
@@ -115,7 +36,7 @@ impl PoolContent {
             }
         }
         let mut segments = BTreeMap::<_, BTreeMap<_, PartialSegment>>::new();
-        let log = result?;
+        let (listing, log) = result?;
         let records = log.iter().flat_map(LogContent::list_records);
         for (member, fragment) in
             records.filter_map(|(_, record)| Fragment::decode_fragment(record.clone()))
@@ -127,11 +48,28 @@ impl PoolContent {
             segments.retain(|_, segment| !segment.records.is_empty());
             !segments.is_empty()
         });
-        Ok(Self { id, segments })
+        let end = log.map(|log| log.epochs[0].end.sequence);
+        Ok(Self {
+            listing,
+            end,
+            segments,
+        })
     }
 
-    pub fn list_members(&self) -> Vec<PoolMember> {
-        self.segments.keys().copied().collect()
+    pub fn get_id(&self) -> PoolId {
+        self.listing.id
+    }
+
+    /// Returns the path of the first object that was not read. `None` if the pool is drained.
+    pub fn find_end_path(&self) -> Option<String> {
+        Some(self.get_id().to_path(self.end?))
+    }
+
+    /// Returns whether a new listing has the segments and the seals that were read.
+    pub async fn is_current(&self, store: &Store) -> bool {
+        let listing = ListedPool::list_objects(store, self.get_id()).await;
+        listing.is_drained() == self.listing.is_drained()
+            && listing.list_positions() == self.listing.list_positions()
     }
 
     fn list_segments(
@@ -141,51 +79,71 @@ impl PoolContent {
         self.segments.get(&member).into_iter().flatten()
     }
 
-    /// Stores the segments of `member` that pass `is_needed` in its own log, unless their position is occupied.
-    pub async fn store_segments(
-        &self,
-        store: &Store,
-        member: PoolMember,
-        directory: &str,
-        is_needed: impl Fn(LogPosition) -> bool,
-    ) {
-        for position in Vec::from_iter(self.list_segments(member).map(|(position, _)| *position)) {
-            if is_needed(position) {
-                let object = self.segments[&member][&position].to_object(position);
-                create_object(store, &position.to_path(directory), object).await;
-            }
+    /// Returns the records of `member`, each with the position of its segment in the shard's log.
+    pub fn list_records(&self, member: PoolMember) -> Result<Vec<(LogPosition, Bytes)>> {
+        let (directory, mut records) = (self.get_id().to_string(), Vec::new());
+        for (&position, segment) in self.list_segments(member) {
+            let segment = decode_segment(&directory, position, &segment.to_object(position))?;
+            records.extend(segment.records.into_iter().map(|record| (position, record)));
         }
+        Ok(records)
     }
 }
 
-/// Returns `None` if the pool is drained.
-async fn read_pool_log(store: &Store, id: PoolId, should_seal: bool) -> Result<Option<LogContent>> {
+/// Returns the last listing, and the content unless the pool is drained.
+async fn read_pool_log(
+    store: &Store,
+    id: PoolId,
+    should_seal: bool,
+) -> Result<(ListedPool, Option<LogContent>)> {
     let pool = ListedPool::list_objects(store, id).await;
     if pool.is_drained() {
-        return Ok(None);
+        return Ok((pool, None));
     }
-    let ([start, _], no_ends) = (pool.read_bounds(store).await?, EpochEnds::new());
-    let listing =
-        LogListing::follow_links(store, &id.to_string(), pool.objects, None, start, &no_ends).await;
-    let mut log = read_listed_log(store, &listing, start.epoch + 1, &no_ends).await?;
+    let mut log = read_listed_pool(store, &pool).await?;
     if !should_seal {
-        return Ok(Some(log));
+        return Ok((pool, Some(log)));
     }
     log.seal_epochs(store).await?;
     // A seal fences nobody at a position that the writer has passed and deleted meanwhile.
-    let (pool, end) = (ListedPool::list_objects(store, id).await, log.epochs[0].end);
+    let (mut pool, end) = (ListedPool::list_objects(store, id).await, log.epochs[0].end);
     if pool.is_drained() {
-        return Ok(None);
+        return Ok((pool, None));
     }
     let is_end = (pool.list_segments().next_back()).is_some_and(|last| last < end)
-        || pool.read_bounds(store).await?[1] <= end;
-    match is_end {
-        true => Ok(Some(log)),
-        false => Err(Error::unavailable(format!(
-            "{id} continues after {}",
-            id.to_path(end.sequence)
-        ))),
+        || (pool.read_bounds(store).await?[1] <= end
+            && pool.list_positions().contains(&(end, true)));
+    if !is_end {
+        let path = id.to_path(end.sequence);
+        return Err(Error::unavailable(format!("{id} continues after {path}")));
     }
+    pool.record_end(store, end.sequence).await;
+    Ok((pool, Some(log)))
+}
+
+async fn read_listed_pool(store: &Store, pool: &ListedPool) -> Result<LogContent> {
+    let [start, _] = pool.read_bounds(store).await?;
+    let listing = pool.to_log_listing(store, start).await;
+    let log = match read_listed_log(store, &listing, start.epoch + 1, &EpochEnds::new()).await {
+        Ok(log) => log,
+        Err(mut error) => {
+            if let Some(next) = pool.find_possible_loss(store, start).await {
+                let path = pool.id.to_path(next.sequence);
+                error.message += &format!(
+                    "; or else object {path} is missing, and its writer has deleted those earlier ones"
+                );
+            }
+            return Err(error);
+        }
+    };
+    let end = log.epochs[0].end.sequence;
+    if pool.find_recorded_end() > Some(end) {
+        let path = pool.id.to_path(end);
+        return Err(Error::unavailable(format!(
+            "object {path} is missing: the pool was sealed after it"
+        )));
+    }
+    Ok(log)
 }
 
 impl LogContent {
@@ -209,7 +167,7 @@ impl LogContent {
                     sequence: segment.durable_end,
                     ..position
                 },
-                pool.id,
+                pool.get_id(),
             )
             .await?;
             if !(self.epochs.iter()).any(|epoch| !epoch.is_sealed && epoch.end == position) {
@@ -218,7 +176,7 @@ impl LogContent {
             if self.layout.find_shared_sequence(position).is_some() {
                 return Err(Error::unavailable(format!(
                     "{} has a segment for {}, which is in a shared log",
-                    pool.id,
+                    pool.get_id(),
                     self.layout.to_path(position)
                 )));
             }
@@ -233,6 +191,20 @@ impl LogContent {
         Ok(())
     }
 
+    /// Returns whether the log has fewer records than `pool` in a segment of `member`, as after an earlier claimant has
+    /// copied the segment from a pool that had lost its end.
+    pub fn lacks_pooled_records(&self, pool: &PoolContent, member: PoolMember) -> Result<bool> {
+        let start = self.list_records().next().map(|(position, _)| *position);
+        let records = pool.list_records(member)?;
+        Ok(
+            (records.chunk_by(|left, right| left.0 == right.0)).any(|pooled| {
+                let position = pooled[0].0;
+                let logged = self.list_records().filter(|(other, _)| *other == position);
+                start <= Some(position) && logged.count() < pooled.len()
+            }),
+        )
+    }
+
     /// Adds the segments up to `last` that the owner has stored and released after the log was listed. The caller reports
     /// an absent one.
     pub async fn add_released_segments(
@@ -241,7 +213,7 @@ impl LogContent {
         pool: &PoolContent,
         last: LogPosition,
     ) {
-        drop(self.read_until(store, last.to_next(), pool.id).await);
+        drop(self.read_until(store, last.to_next(), pool.get_id()).await);
     }
 
     /// Adds the segments before `durable_end` that were stored after the log was listed.

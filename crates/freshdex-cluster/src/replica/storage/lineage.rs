@@ -8,6 +8,7 @@ use std::sync::Arc;
 use freshdex_core::service::Index;
 use freshdex_core::{ShardId, Timestamp};
 use freshdex_wal::{Epoch, EpochEnds, Store, list_terminal_ends};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
@@ -106,15 +107,18 @@ impl Manifest {
             .collect()
     }
 
-    /// Lists the epoch ends that release dd3df4c has omitted from the ancestors whose log the shard `shard_id` checks.
-    pub(super) async fn restore_ancestor_ends(
-        &mut self,
+    /// Returns the ancestors, with the epoch ends that release dd3df4c has omitted from those whose log the shard
+    /// `shard_id` checks. The owner of the first epoch has created the manifest itself.
+    pub(crate) async fn restore_ancestor_ends(
+        &self,
         store: &Store,
         shard_id: ShardId,
         shard_count: u32,
-    ) {
+    ) -> Vec<Ancestor> {
+        let mut ancestors = self.ancestors.clone();
         let mut previous_file_epoch = 0;
-        for ancestor in &mut self.ancestors {
+        let mut listings = Vec::new();
+        for ancestor in ancestors.iter_mut().filter(|_| self.epoch > 1) {
             let has_sealed_epoch = ancestor.last_file_epoch > previous_file_epoch + 1;
             previous_file_epoch = ancestor.last_file_epoch;
             if has_sealed_epoch
@@ -122,10 +126,14 @@ impl Manifest {
                 && ancestor.epoch_ends.is_empty()
                 && can_be_first_descendant(ancestor.key.shard_id, shard_id, shard_count)
             {
-                ancestor.epoch_ends =
-                    list_terminal_ends(store, &ancestor.key.to_wal_directory()).await;
+                listings.push(async move {
+                    ancestor.epoch_ends =
+                        list_terminal_ends(store, &ancestor.key.to_wal_directory()).await;
+                });
             }
         }
+        join_all(listings).await;
+        ancestors
     }
 
     pub(super) fn get_file_epoch(&self) -> Epoch {

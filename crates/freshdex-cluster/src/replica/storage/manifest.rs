@@ -9,7 +9,9 @@ use freshdex_core::{Error, Result, Timestamp};
 use freshdex_shard::TableManifest;
 use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
-use freshdex_wal::{Epoch, EpochEnds, LogContent, LogPosition, PoolId, Store, Versioned};
+use freshdex_wal::{
+    Epoch, EpochEnds, LogContent, LogPosition, PoolId, Store, Versioned, is_beyond_seal,
+};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
@@ -52,6 +54,12 @@ pub(crate) struct Manifest {
     /// It may have the last records of the epoch that has no recorded end. From cluster version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log_pool: Option<PoolId>,
+    /// The pools that takeovers have replayed, each with the sequence at which it ended then.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pool_ends: Vec<(PoolId, u64)>,
+    /// By the last epoch of each such takeover, the highest prepare or commit timestamp that it has replayed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pooled_timestamps: BTreeMap<Epoch, Timestamp>,
     /// The claim that an unfinished takeover has replaced, until a repair marker reports the loss of its segments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_claim: Option<(Epoch, NodeId)>,
@@ -99,6 +107,8 @@ impl Default for Manifest {
             epoch_ends: EpochEnds::new(),
             shared_log_ends: SharedLogEnds::new(),
             log_pool: None,
+            pool_ends: Vec::new(),
+            pooled_timestamps: BTreeMap::new(),
             replaced_claim: None,
             sealed_timestamps: BTreeMap::new(),
             checkpoints: Vec::new(),
@@ -127,6 +137,13 @@ impl Manifest {
         }
     }
 
+    pub(crate) fn to_sealed_epochs(&self) -> SealedEpochs {
+        SealedEpochs {
+            ends: self.epoch_ends.clone(),
+            pooled_timestamps: self.pooled_timestamps.clone(),
+        }
+    }
+
     pub(crate) fn raise_cluster_version(&mut self, version: ClusterVersion) {
         let stored_version = (version >= ClusterVersion::V4).then_some(version.0);
         self.cluster_version = self.cluster_version.max(stored_version);
@@ -135,6 +152,29 @@ impl Manifest {
     /// Returns whether one process wrote both manifests in one epoch.
     pub(crate) fn has_same_claim(&self, other: &Self) -> bool {
         self.epoch == other.epoch && self.owner == other.owner
+    }
+}
+
+/// Where the earlier epochs of a shard have ended.
+#[derive(Default)]
+pub(crate) struct SealedEpochs {
+    ends: EpochEnds,
+    pooled_timestamps: BTreeMap<Epoch, Timestamp>,
+}
+
+impl SealedEpochs {
+    /// Returns whether a replica that has the segment at `position`, and the batches up to `received_through`, may have a
+    /// batch that the log has lost. A pool can lose a part of a segment, which the position does not show.
+    pub(crate) fn may_lack_batches(
+        &self,
+        position: Option<LogPosition>,
+        received_through: Timestamp,
+    ) -> bool {
+        position.is_some_and(|position| {
+            let pooled_timestamp = self.pooled_timestamps.range(position.epoch..).next();
+            is_beyond_seal(position, &self.ends)
+                || pooled_timestamp.is_some_and(|(_, timestamp)| received_through > *timestamp)
+        })
     }
 }
 
@@ -155,7 +195,6 @@ pub(crate) struct ManifestObject {
     store: Store,
     key: ShardKey,
     index_token: u64,
-    shard_count: u32,
     /// The manifest is known to have been written.
     pub must_exist: bool,
 }
@@ -166,7 +205,6 @@ impl ManifestObject {
             store: store.clone(),
             key,
             index_token: index.creation_token,
-            shard_count: index.shards.len() as u32,
             must_exist: index.shards[key.shard_id as usize].has_manifest,
         }
     }
@@ -176,7 +214,6 @@ impl ManifestObject {
             store: store.clone(),
             key,
             index_token: index.creation_token,
-            shard_count: index.shard_count,
             must_exist: true,
         }
     }
@@ -314,9 +351,6 @@ impl ManifestObject {
         if value.epoch_ends == claimed.value.epoch_ends {
             return Ok(self.has_claim(&value).await?.then(|| claimed.clone()));
         }
-        value
-            .restore_ancestor_ends(&self.store, self.key.shard_id, self.shard_count)
-            .await;
         let retained_timestamps = value.table.get_flushed_timestamp()..logged_through;
         (value.sealed_timestamps).retain(|_, timestamp| retained_timestamps.contains(timestamp));
         (value.sealed_timestamps).insert(value.epoch - 1, logged_through);

@@ -62,7 +62,7 @@ pub(in crate::replica) async fn collect_shared_logs_forever(
 }
 
 /// On the owner of shard 0, adds the obsolete segments of the index's shared logs to `garbage_paths`.
-/// Returns its and its ancestors' sealed shared logs.
+/// Returns its and its ancestors' shared logs that are sealed or have unreplayed segments.
 pub(super) async fn collect_shared_logs(
     host: &ReplicaHost,
     key: ShardKey,
@@ -93,7 +93,7 @@ pub(super) async fn collect_shared_logs(
             if !has_all_manifests && (has_seal || !log.ends.is_empty()) {
                 continue;
             }
-            let (log, unreplayed) = match log.ends.is_empty() {
+            let (log, mut unreplayed) = match log.ends.is_empty() {
                 true => (log, UnreplayedSegments::default()),
                 false => {
                     let seal_time = *(state.shared_logs.lock().seal_times)
@@ -107,6 +107,11 @@ pub(super) async fn collect_shared_logs(
                 let garbage =
                     find_shared_garbage(store, &log.directory, &log.objects, &roots.log_starts)
                         .await;
+                (unreplayed.restored_paths).extend(
+                    roots
+                        .list_unreplayed_sections(store, &log, &garbage.proofs)
+                        .await,
+                );
                 let is_replayed = |path: &String| {
                     !unreplayed.restored_paths.contains(path)
                         && !unreplayed.unproven_paths.contains(path)
@@ -115,7 +120,7 @@ pub(super) async fn collect_shared_logs(
                 let counts = garbage.obsolete_section_counts.into_iter();
                 section_counts.extend(counts.filter(|(path, _)| is_replayed(path)));
             }
-            if !log.ends.is_empty() {
+            if !log.ends.is_empty() || !unreplayed.restored_paths.is_empty() {
                 sealed_logs.push((log, unreplayed));
             }
         }

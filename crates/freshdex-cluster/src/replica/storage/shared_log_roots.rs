@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use freshdex_core::service::IndexId;
 use freshdex_core::{Result, ShardId};
 use freshdex_wal::{
-    EpochEnds, LogPosition, SharedLogId, Store, UnreplayedSegments, Versioned,
-    get_shared_directory, get_shared_log_directory, group_shared_objects, list_unreplayed_segments,
+    EpochEnds, LogPosition, SectionProofs, SharedLogId, Store, UnreplayedSegments, Versioned,
+    find_shared_garbage, get_shared_directory, get_shared_log_directory, group_shared_objects,
+    list_unreplayed_sections, list_unreplayed_segments,
 };
 use futures::future::join_all;
 
@@ -43,6 +44,7 @@ impl ListedLog {
 pub(crate) struct SharedLogRoots {
     ends: BTreeMap<IndexId, SharedLogEnds>,
     pub log_starts: BTreeMap<ShardId, LogPosition>,
+    pub epoch_ends: BTreeMap<ShardId, EpochEnds>,
 }
 
 impl SharedLogRoots {
@@ -69,8 +71,23 @@ impl SharedLogRoots {
             roots
                 .log_starts
                 .insert(key.shard_id, manifest.get_log_start());
+            roots.epoch_ends.insert(key.shard_id, manifest.epoch_ends);
         }
         roots
+    }
+
+    /// Returns the objects of `log` with sections of an epoch that was sealed before its durable end, as without its link.
+    pub(super) async fn list_unreplayed_sections(
+        &self,
+        store: &Store,
+        log: &ListedLog,
+        proofs: &SectionProofs,
+    ) -> Vec<String> {
+        let ends = self.epoch_ends.iter();
+        let early_ends = BTreeMap::from_iter(
+            ends.map(|(&shard_id, ends)| (shard_id, proofs.list_early_ends(shard_id, ends))),
+        );
+        list_unreplayed_sections(store, &log.directory, &log.objects, &early_ends).await
     }
 
     pub(crate) fn add_ends(&mut self, index_id: IndexId, manifest: &Manifest) {
@@ -115,4 +132,17 @@ impl SharedLogRoots {
         };
         logs.into_iter().map(create_log).collect()
     }
+}
+
+/// Returns what the shared logs of `index_id` prove about the logs of its shards.
+pub(crate) async fn read_section_proofs(store: &Store, index_id: IndexId) -> SectionProofs {
+    let logs = SharedLogRoots::default().list_logs(store, index_id).await;
+    let no_starts = BTreeMap::new();
+    let reads = (logs.iter())
+        .map(|log| find_shared_garbage(store, &log.directory, &log.objects, &no_starts));
+    let mut proofs = SectionProofs::default();
+    for garbage in join_all(Vec::from_iter(reads)).await {
+        proofs.merge_proofs(garbage.proofs);
+    }
+    proofs
 }

@@ -1,12 +1,15 @@
 //! Segments that replace a seal: how they are dated, and what a split does with them.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::service::Health;
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::store::{Method, StoreFault};
 use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::{Objects, run_with_shards};
+use super::{Objects, run_with_config, run_with_shards};
 use crate::{Fixture, SECOND};
 
 const RESTORED_REASON: &str = "was put back after";
@@ -29,20 +32,32 @@ impl Fixture {
         Ok(())
     }
 
-    /// Fails unless all `segments` are stored, and health's reasons name each.
-    async fn check_segments_are_reported(&self, segments: &Objects) -> Result<()> {
+    /// Fails unless all `segments` are stored, health's reasons name each, and health is not green.
+    async fn check_segments_are_reported(&self, segments: &Objects) -> Result<Health> {
         self.check_objects_are_stored(segments)?;
         let gateway = self.workload.cluster.choose_gateway().await;
         let status = gateway.call_node(|node| async move { node.get_cluster_status().await });
-        let reasons = status
-            .await
-            .context("the gateway was killed")??
-            .list_reasons()
-            .concat();
+        let status = status.await.context("the gateway was killed")??;
+        let reasons = status.list_reasons().concat();
         for path in segments.keys() {
             ensure!(reasons.contains(path), "{path} is not in [{reasons}]");
         }
+        ensure!(status.health != Health::Green, "green with [{reasons}]");
+        Ok(status.health)
+    }
+
+    /// Like [`Self::check_segments_are_reported`], and health is yellow.
+    pub(super) async fn check_segments_cause_warning(&self, segments: &Objects) -> Result<()> {
+        let health = self.check_segments_are_reported(segments).await?;
+        ensure!(health == Health::Yellow, "expected yellow: {health:?}");
         Ok(())
+    }
+
+    /// Deletes the reported `segments` as an operator does, and waits until health is green.
+    pub(super) async fn delete_reported_segments(&self, segments: &Objects) -> Result<()> {
+        self.remove_objects(segments);
+        sleep(20 * SECOND).await;
+        self.workload.cluster.wait_until_green().await.map(drop)
     }
 
     /// Stores `manifest` at `path`, in the format version of `object`.
@@ -166,15 +181,13 @@ fn segment_that_is_put_back_around_a_split_is_kept_and_reported() {
 #[test]
 fn split_keeps_an_aborted_put_that_has_overwritten_a_seal() {
     run_with_shards(4, 1, async |fixture| {
-        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.put_objects(late_segments.clone());
         let scenario = async {
             for shard_count in [2, 4] {
                 fixture.split_index(shard_count).await?;
                 sleep(40 * SECOND).await;
-                fixture.workload.cluster.wait_until_green().await?;
-                fixture.check_segments_are_reported(&late_segments).await?;
+                fixture.check_segments_cause_warning(&late_segments).await?;
             }
             Ok(())
         };
@@ -232,15 +245,14 @@ fn recent_segment_that_is_undeleted_is_reported_also_after_a_restart() {
 
 /// The owner has listed the seal once, but during the period in which a PUT can still race with it.
 #[test]
-fn aborted_put_that_lands_after_the_first_collection_needs_no_repair() {
+fn aborted_put_that_lands_after_the_first_collection_is_not_red() {
     run_with_shards(4, 1, async |fixture| {
-        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         sleep(3 * SECOND).await;
         fixture.put_objects(late_segments.clone());
         sleep(60 * SECOND).await;
-        fixture.workload.cluster.wait_until_green().await?;
-        fixture.check_segments_are_reported(&late_segments).await
+        fixture.check_segments_cause_warning(&late_segments).await?;
+        fixture.delete_reported_segments(&late_segments).await
     });
 }
 
@@ -342,7 +354,6 @@ fn segment_that_returns_under_an_owner_of_an_earlier_release_is_kept_and_reporte
 #[test]
 fn segment_that_an_earlier_release_may_have_replayed_is_reported() {
     run_with_shards(4, 1, async |fixture| {
-        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         sleep(10 * SECOND).await;
         fixture.stop_nodes().await;
@@ -352,8 +363,7 @@ fn segment_that_an_earlier_release_may_have_replayed_is_reported() {
             for _ in 0..2 {
                 fixture.start_nodes();
                 sleep(40 * SECOND).await;
-                fixture.check_segments_are_reported(&late_segments).await?;
-                fixture.workload.cluster.wait_until_green().await?;
+                fixture.check_segments_cause_warning(&late_segments).await?;
                 fixture.stop_nodes().await;
             }
             Ok(())
@@ -399,7 +409,10 @@ fn run_with_flushed_late_segment(
 fn segment_that_an_earlier_release_may_have_flushed_is_reported() {
     run_with_flushed_late_segment(async |fixture, late_segments| {
         fixture.check_red_reason("may lack its writes").await?;
-        fixture.check_segments_are_reported(late_segments).await
+        fixture
+            .check_segments_are_reported(late_segments)
+            .await
+            .map(drop)
     });
 }
 
@@ -436,8 +449,7 @@ fn segment_that_returns_to_a_split_parent_after_an_upgrade_is_kept_and_reported(
 }
 
 #[test]
-#[should_panic(expected = "without the ancestor's ends")]
-fn known_issue_takeover_after_an_upgrade_waits_for_a_list_of_each_ancestor() {
+fn takeover_after_an_upgrade_waits_for_no_list_of_an_ancestor() {
     run_with_shards(1, 1, async |fixture| {
         let cluster = &fixture.workload.cluster;
         fixture.seal_without_last_segment().await?;
@@ -481,7 +493,10 @@ fn segment_at_a_marker_of_a_split_parent_is_reported_after_an_upgrade() {
             fixture.put_objects(late_segments.clone());
             fixture.start_nodes();
             sleep(150 * SECOND).await;
-            fixture.check_segments_are_reported(&late_segments).await
+            fixture
+                .check_segments_are_reported(&late_segments)
+                .await
+                .map(drop)
         };
         fixture.run_and_reset_store(scenario).await
     });
@@ -522,23 +537,27 @@ fn owner_seals_no_unflushed_segment_at_an_outdated_marker() {
 
 /// The second owner finds the remaining seals of the epoch, none of which is its end.
 #[test]
-fn aborted_put_needs_no_repair_after_a_restart() {
+fn aborted_put_is_not_red_after_a_restart() {
     run_with_shards(4, 1, async |fixture| {
-        fixture.workload.cluster.allow_late_segments();
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.put_objects(late_segments.clone());
         sleep([1, 25][fixture.seed as usize % 2] * SECOND).await;
         fixture.stop_nodes().await;
         fixture.start_nodes();
         sleep(60 * SECOND).await;
-        fixture.workload.cluster.wait_until_green().await?;
-        fixture.check_segments_are_reported(&late_segments).await
+        fixture.check_segments_cause_warning(&late_segments).await?;
+        fixture.delete_reported_segments(&late_segments).await
     });
 }
 
 #[test]
 fn segment_that_returns_before_the_upgrade_is_reported() {
-    run_with_shards(1, 1, async |fixture| {
+    // Release dd3df4c writes and reads only segments without repetition.
+    let config = NodeConfig {
+        repeats_wal_segments: false,
+        ..create_node_config()
+    };
+    run_with_config(1, 1, config, async |fixture| {
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.stop_nodes().await;
         let scenario = async {
@@ -547,20 +566,24 @@ fn segment_that_returns_before_the_upgrade_is_reported() {
             fixture.put_objects(late_segments.clone());
             fixture.start_nodes();
             sleep(40 * SECOND).await;
-            fixture.check_segments_are_reported(&late_segments).await
+            fixture
+                .check_segments_are_reported(&late_segments)
+                .await
+                .map(drop)
         };
         fixture.run_and_reset_store(scenario).await
     });
 }
 
-/// The store then holds what `aborted_put_that_overwrites_a_seal_needs_no_repair` requires to be green.
+/// The store then holds the same objects as after an aborted PUT.
 #[test]
 fn segment_that_returns_just_after_the_seal_is_reported_until_it_is_deleted() {
     run_with_shards(4, 1, async |fixture| {
         let late_segments = fixture.seal_without_last_segment().await?;
         fixture.put_objects(late_segments.clone());
         sleep(40 * SECOND).await;
-        fixture.check_segments_are_reported(&late_segments).await?;
+        fixture.check_segments_cause_warning(&late_segments).await?;
+        fixture.check_inspected_problem("may lack").await?;
         fixture.remove_objects(&late_segments);
         sleep(40 * SECOND).await;
         let reasons = fixture

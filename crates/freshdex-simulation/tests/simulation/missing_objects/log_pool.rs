@@ -1,12 +1,15 @@
 //! The pool of a node's quiet shards: its requests, takeovers, collection and lost objects.
 
+mod repair;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshdex_core::service::ShardOperations;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::workload::Workload;
-use freshdex_wal::{LogPosition, Urgency, WalWriter, is_link_size, is_seal_size};
+use freshdex_wal::envelope::HEADER_BYTES;
+use freshdex_wal::{LogPosition, PoolId, Urgency, WalWriter, is_link_size, is_seal_size};
 use futures::future::{join_all, try_join_all};
 
 use super::*;
@@ -48,6 +51,14 @@ impl Fixture {
         let workloads = try_join_all(names.iter().map(String::as_str).map(create_workload)).await?;
         sleep(12 * SECOND).await;
         Ok(workloads)
+    }
+
+    /// Returns the pool that the manifest of shard 0 names.
+    fn read_pool_id(&self) -> Result<PoolId> {
+        let manifest = self.list_shard_objects("manifest").into_values().next();
+        let manifest = manifest.context("no manifest")?.slice(HEADER_BYTES..);
+        let mut manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
+        serde_json::from_value(manifest["log_pool"].take()).context("incomplete schedule: no pool")
     }
 
     fn list_pool_segments(&self) -> Objects {
@@ -170,8 +181,7 @@ fn idle_shard_deletes_the_operations_in_the_segment_of_its_freeze() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the pool keeps the rows")]
-fn known_issue_shard_whose_log_refuses_puts_retains_its_pool() {
+fn shard_whose_log_refuses_puts_retains_only_its_own_fragments() {
     let topology = Topology {
         node_count: 1,
         shard_count: 2,
@@ -196,7 +206,7 @@ fn known_issue_shard_whose_log_refuses_puts_retains_its_pool() {
         let segments = fixture.list_pool_segments().into_values();
         ensure!(
             segments.filter(has_rows).count() <= 1,
-            "known issue: the pool keeps the rows of a flushed shard"
+            "leak: the pool keeps the rows of a flushed shard"
         );
         sleep(60 * SECOND).await;
         Ok(())
@@ -345,13 +355,16 @@ fn sealed_pool_is_collected_after_its_node_has_lost_its_other_indexes() {
 }
 
 #[test]
-fn red_index_stops_no_other_and_retains_no_pool() {
+fn red_index_stops_no_other_and_retains_only_its_own_fragments() {
     run_directed_with_config(2, THREE_NODES, &create_pooling_config(), async |fixture| {
         let workloads = fixture.create_pooled_indexes(2, THREE_NODES).await?;
-        fixture.write_to_pools().await?;
+        fixture.flush_index().await?;
         write_to_indexes(&workloads, SECOND).await?;
-        fixture.stop_nodes().await;
+        sleep(SECOND).await;
         let earlier_segments = fixture.list_pool_segments();
+        fixture.write_to_pools().await?;
+        fixture.stop_nodes().await;
+        let later_segments = fixture.list_pool_segments();
         let manifest = fixture.replace_shard_objects("manifest", Objects::new());
         fixture.start_nodes();
         sleep(15 * SECOND).await;
@@ -359,10 +372,14 @@ fn red_index_stops_no_other_and_retains_no_pool() {
         sleep(70 * SECOND).await;
         fixture.check_red_reason("manifest is missing").await?;
         let mut segments = fixture.list_pool_segments();
-        segments.retain(|path, _| earlier_segments.contains_key(path));
+        segments.retain(|path, content| earlier_segments.contains_key(path) && has_rows(content));
         ensure!(segments.is_empty(), "leak: {:?}", segments.keys());
         fixture.put_objects(manifest);
         fixture.confirm_repair();
+        sleep(70 * SECOND).await;
+        let mut segments = fixture.list_pool_segments();
+        segments.retain(|path, _| later_segments.contains_key(path));
+        ensure!(segments.is_empty(), "leak: {:?}", segments.keys());
         check_indexes(&workloads).await
     });
 }
@@ -463,13 +480,7 @@ fn shards_are_red_until_the_objects_of_their_pool_are_back() {
         let earlier_segments = fixture.list_pool_segments();
         fixture.write_to_pools().await?;
         fixture.stop_nodes().await;
-        let manifest = fixture.list_shard_objects("manifest").into_values().next();
-        let manifest = manifest
-            .context("no manifest")?
-            .slice(freshdex_wal::envelope::HEADER_BYTES..);
-        let pool_id: freshdex_wal::PoolId = serde_json::from_value(
-            serde_json::from_slice::<serde_json::Value>(&manifest)?["log_pool"].take(),
-        )?;
+        let pool_id = fixture.read_pool_id()?;
         let mut lost_objects = fixture.list_pool_segments();
         lost_objects.retain(|path, _| path.starts_with(&pool_id.to_string()));
         let mut expected_text = pool_id.to_string();
@@ -482,10 +493,14 @@ fn shards_are_red_until_the_objects_of_their_pool_are_back() {
         fixture.start_nodes();
         sleep(80 * SECOND).await;
         fixture.check_red_reason(&expected_text).await?;
-        for object in lost_objects.into_iter().rev() {
+        for object in lost_objects {
             fixture.put_objects([object].into());
             sleep(SECOND).await;
         }
+        if fixture.seed % 2 == 0 {
+            fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        }
+        fixture.confirm_repair();
         fixture.workload.cluster.wait_until_green().await.map(drop)
     });
 }

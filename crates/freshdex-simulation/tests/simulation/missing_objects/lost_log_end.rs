@@ -66,7 +66,7 @@ impl Fixture {
         }
     }
 
-    fn start_nodes_with_caches(&self) {
+    pub(super) fn start_nodes_with_caches(&self) {
         let cluster = &self.workload.cluster;
         for machine in cluster.list_machines() {
             cluster.start_node(machine);
@@ -100,10 +100,9 @@ fn takeover_ignores_segments_that_replaced_a_seal() {
 
 /// MinIO can finish a PUT after its connection has closed and a conflicting PUT has succeeded.
 #[test]
-fn aborted_put_that_overwrites_a_seal_needs_no_repair() {
+fn aborted_put_that_overwrites_a_seal_is_not_red() {
     for shard_count in [1, 3] {
         run_with_shards(4, shard_count, async |fixture| {
-            fixture.workload.cluster.allow_late_segments();
             let cluster = &fixture.workload.cluster;
             let late_segments = fixture.seal_without_last_segment().await?;
             fixture.put_objects(late_segments.clone());
@@ -112,14 +111,14 @@ fn aborted_put_that_overwrites_a_seal_needs_no_repair() {
                 fixture.start_nodes();
             }
             sleep(40 * SECOND).await;
-            cluster.wait_until_green().await?;
+            fixture.check_segments_cause_warning(&late_segments).await?;
             fixture.write_and_merge().await?;
             // Without an object at the seal's position, the former owner could append there.
             let objects = cluster.store.list_objects();
             for (path, content) in &late_segments {
                 ensure!(objects.get(path) == Some(content), "{path} was deleted");
             }
-            Ok(())
+            fixture.delete_reported_segments(&late_segments).await
         });
     }
 }
@@ -655,7 +654,6 @@ fn check_segment_over_seal(damage_manifest: fn(&Fixture, Objects)) {
         standby_count: 1,
     };
     run_without_flushes(8, topology, async |fixture| {
-        fixture.workload.cluster.allow_late_segments();
         let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
         sleep(SECOND).await;
         let remaining_objects = cluster.store.list_objects();
@@ -679,7 +677,7 @@ fn check_segment_over_seal(damage_manifest: fn(&Fixture, Objects)) {
         let aborted_segments = fixture.remove_new_segments(&remaining_objects);
         ensure!(aborted_segments.len() == 1, "incomplete schedule: no PUT");
         sleep(3 * SECOND).await;
-        fixture.put_objects(aborted_segments);
+        fixture.put_objects(aborted_segments.clone());
         let manifest = fixture.list_shard_objects("manifest");
         damage_manifest(fixture, manifest.clone());
         if fixture.list_shard_objects("manifest") != manifest {
@@ -687,7 +685,9 @@ fn check_segment_over_seal(damage_manifest: fn(&Fixture, Objects)) {
             fixture.put_objects(manifest);
         }
         write.await;
-        cluster.wait_until_green().await.map(drop)
+        sleep(20 * SECOND).await;
+        (fixture.check_segments_cause_warning(&aborted_segments)).await?;
+        fixture.delete_reported_segments(&aborted_segments).await
     });
 }
 

@@ -133,8 +133,7 @@ fn unwritten_child_of_a_split_opens_when_its_manifest_is_back() {
 
 /// In some seeds, the absent segment has the last batch that the other shard has committed.
 #[test]
-#[should_panic(expected = "the log has lost segments")]
-fn known_issue_brief_absence_of_a_manifest_and_a_segment_needs_a_repair() {
+fn brief_absence_of_a_manifest_and_a_segment_needs_no_repair() {
     run_with_shards(12, 2, async |fixture| {
         fixture.write_batches().await?;
         fixture.stop_nodes().await;

@@ -439,6 +439,136 @@ fn lost_link_is_named_without_a_later_segment() {
     });
 }
 
+impl Fixture {
+    /// Removes and returns the last link of shard 0 and its marker.
+    fn remove_last_link(&self) -> Result<Objects> {
+        let mut objects = self.list_shard_objects("wal/");
+        let mut links = (objects.iter()).filter(|(_, content)| is_link_size(content.len() as u64));
+        let (path, _) = links.next_back().context("incomplete schedule: no link")?;
+        let objects = objects.split_off(&path.clone());
+        ensure!(
+            objects.len() == 2,
+            "incomplete schedule: {:?}",
+            objects.keys()
+        );
+        self.remove_objects(&objects);
+        Ok(objects)
+    }
+}
+
+/// No other shard has a part of these batches, and no cache is left.
+#[test]
+fn section_proves_the_loss_of_a_link_and_its_marker() {
+    run_with_config(4, SHARD_COUNT, create_sharing_config(), async |fixture| {
+        sleep(3 * SECOND).await;
+        fixture.write_to_shards(&[0], 2 * SECOND, 0).await;
+        // Shard 0 stays a member while others join, so only a part of the shared log has the last membership.
+        fixture
+            .write_to_shards(&[1, 2, 3, 4, 5], SECOND / 2 * (fixture.seed as u32 % 2), 0)
+            .await;
+        fixture.stop_nodes().await;
+        let lost_objects = fixture.remove_last_link()?;
+        let expected_text = format!(
+            "{} is missing",
+            lost_objects.keys().next().context("no link")?
+        );
+        fixture.check_inspected_problem(&expected_text).await?;
+        fixture.start_nodes();
+        sleep(25 * SECOND).await;
+        fixture.check_red_reason(&expected_text).await?;
+        fixture.put_objects(lost_objects);
+        fixture.confirm_repair();
+        fixture.workload.cluster.wait_until_green().await.map(drop)
+    });
+}
+
+/// The shard is sealed in its own directory, so no seal and no manifest names the shared log.
+#[test]
+fn sections_that_return_without_their_link_are_kept_and_reported() {
+    run_with_config(2, SHARD_COUNT, create_sharing_config(), async |fixture| {
+        sleep(3 * SECOND).await;
+        fixture.stop_nodes().await;
+        fixture.start_nodes();
+        fixture.workload.cluster.wait_until_green().await?;
+        let scenario = async {
+            let (_, earlier_segments) = fixture.list_shared_objects();
+            let (workload, gateway) = (
+                &fixture.workload,
+                fixture.workload.cluster.choose_gateway().await,
+            );
+            for _ in 0..30 {
+                ensure!(
+                    workload.send_write_to_shards(&gateway, &[0], 0).await,
+                    "a write failed"
+                );
+            }
+            workload.history.lock().remove_last_responses(30);
+            fixture.stop_nodes().await;
+            fixture.remove_last_link()?;
+            let (_, mut segments) = fixture.list_shared_objects();
+            segments.retain(|path, _| !earlier_segments.contains_key(path));
+            fixture.remove_objects(&segments);
+            fixture.start_nodes();
+            workload.cluster.wait_until_green().await?;
+            fixture.flush_index().await?;
+            fixture.put_objects(segments.clone());
+            sleep(40 * SECOND).await;
+            fixture.check_red_reason("was put back after").await?;
+            fixture
+                .check_inspected_problem("was sealed before it")
+                .await?;
+            fixture.check_objects_are_stored(&segments)?;
+            fixture.delete_reported_segments(&segments).await
+        };
+        fixture.run_and_reset_store(scenario).await
+    });
+}
+
+/// A node that returns from a partition repeats the PUTs whose replies it has missed.
+#[test]
+fn repeated_put_of_a_replayed_segment_causes_no_warning() {
+    for (shard_count, is_handover) in [(SHARD_COUNT, false), (1, false), (1, true)] {
+        let topology = Topology {
+            shard_count,
+            ..THREE_NODES
+        };
+        run_directed_with_config(4, topology, &create_sharing_config(), async |fixture| {
+            let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
+            let writes =
+                tokio::spawn(fixture.send_writes(&fixture.choose_other_node(), 3 * SECOND));
+            sleep(SECOND).await;
+            cluster.store.add_rule(2 * SECOND, |request| {
+                (request.method == Method::Delete).then_some(StoreFault::Hold)
+            });
+            match is_handover {
+                true => cluster.drain_node(owner).await,
+                false => cluster.kill_node(owner),
+            }
+            sleep(SECOND / 5).await;
+            let mut segments = cluster.store.list_objects();
+            segments.retain(|path, content| {
+                path.contains("/0000000001/") && !is_seal_size(content.len() as u64)
+            });
+            writes.await?;
+            cluster.kill_node(owner);
+            cluster.start_node(owner);
+            sleep(90 * SECOND).await;
+            let objects = cluster.store.list_objects();
+            segments.retain(|path, _| !objects.contains_key(path));
+            ensure!(
+                !segments.is_empty(),
+                "incomplete schedule: no segment was collected"
+            );
+            fixture.put_objects(segments.clone());
+            sleep(40 * SECOND).await;
+            let objects = cluster.store.list_objects();
+            segments.retain(|path, _| objects.contains_key(path));
+            ensure!(segments.is_empty(), "leak: {:?}", segments.keys());
+            cluster.wait_until_green().await.map(drop)
+        });
+    }
+}
+
 /// The copy's link leads to the later writes too, until a flush lets the collector delete them.
 #[test]
 fn shard_that_was_copied_within_a_shared_log_is_complete_or_red() {

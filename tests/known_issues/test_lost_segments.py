@@ -16,7 +16,7 @@ from cluster_harness import (
     repeat_test,
     require_result,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -24,7 +24,6 @@ SECRET = "secret-0123456789abcdef"
 
 
 class LogTest(ClusterTest):
-    @expect_failure
     @repeat_test
     def test_shared_log_proves_the_loss_of_a_link_and_its_marker(self) -> None:
         cluster = self.start_cluster(MANUAL_FLUSH)
@@ -54,7 +53,6 @@ class LogTest(ClusterTest):
         cluster.restart_nodes()
         check_loss_is_reported(cluster, row_ids)
 
-    @expect_failure
     @repeat_test
     def test_segment_that_returns_just_after_the_seal_is_not_green(self) -> None:
         cluster = self.start_cluster(MANUAL_FLUSH)
@@ -69,11 +67,12 @@ class LogTest(ClusterTest):
         cluster.restart_nodes()
         require_result(lambda: cluster.read_row_ids("shop"), "an open shard")
         store.put_objects(lost_objects)
-        time.sleep(30)
-        if poll_result(cluster.is_green, 15):
-            check_promise(cluster.read_row_ids("shop"), set(range(11)))
+        if cluster.read_row_ids("shop") == set(range(11)):
+            raise SetupError("expected a shard without the rows of the lost segments")
+        cluster.wait_for_reason(lost_objects[0][0].removeprefix(f"{cluster.directory}/"))
+        check_promise(cluster.is_green(), False)
+        check_promise(cluster.run_command("inspect").returncode, 1)
 
-    @expect_failure
     @repeat_test
     def test_partition_leaves_no_false_reason_and_no_deleted_row(self) -> None:
         """The store accepts a node's PUT to a shared log. The node is cut off until that object has been collected."""
