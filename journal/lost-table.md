@@ -30,7 +30,7 @@ nor the cluster state can gain a member, so a reserved node id marks the shard.
 
 ## During a split
 
-A split that has closed its parents waits for the file, and so do all writes of its index: a parent without a table cannot flush.
+A split that has closed its parents [is cancelled](bugs/0.4.0/lost-table-blocks-split.md), because a parent without a table cannot flush.
 A split that is requested after the loss is refused.
 
 Cancelling the running split was tried, with a new epoch for each closed parent, and the other shards then served. It is not in the code, because those

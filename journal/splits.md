@@ -54,7 +54,7 @@ catalog. With a factor of `k`, child `c` has parent `c / k`, because routing sca
 | A paused owner of a parent wakes after the switch | Its epoch's seal is still there, or it was the last owner and has closed. Its manifest is gone, so it commits and deletes nothing |
 | The index is deleted | Both entries leave the catalog together |
 
-After step 2 a split only moves forward.
+After step 2 a split only moves forward, unless a parent [loses a table file](bugs/0.4.0/lost-table-blocks-split.md).
 
 ## Changes while building it
 

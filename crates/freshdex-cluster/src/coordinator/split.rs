@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, IndexDefinition, Result};
 use freshdex_runtime::Time;
@@ -169,6 +170,13 @@ impl Coordinator {
                     tracing::info!(?split, "the children are loaded; closing their parents");
                     self.set_phase(split, Some(SplitPhase::Closed));
                 }
+                SplitPhase::Closed if self.has_lost_parent(split) => {
+                    tracing::warn!(
+                        ?split,
+                        "a parent has lost a table file; cancelling the split"
+                    );
+                    self.reopen_parents(context, split);
+                }
                 SplitPhase::Closed if self.are_children_serving(split) => {
                     tracing::info!(?split, "switching to the children");
                     context.metrics.add_count(Counter::Splits, 1);
@@ -223,6 +231,26 @@ impl Coordinator {
             .poll_timer(context, split)
             .div_duration_f64(FLUSH_WAIT_INTERVAL);
         memtable_bytes as f64 <= (context.config.freeze_bytes / 4) as f64 * interval_count.exp2()
+    }
+
+    /// A node of an earlier release would start a later split's child from this split's terminal manifest.
+    fn has_lost_parent(&self, split: Split) -> bool {
+        let mut parents = self.progress[&split.source_id].shards.iter();
+        self.state.get_cluster_version() >= ClusterVersion::V5
+            && parents.any(|parent| parent.lost_table_watermark.is_some())
+    }
+
+    /// Cancels a closed split, whose children have taken no write. An epoch ends with its final freeze, so each parent
+    /// gets a new one.
+    fn reopen_parents(&mut self, context: &mut Context, split: Split) {
+        self.end_split(split, split.successor_id);
+        if let Some(source) = self.state.indexes.get_mut(&split.source_id) {
+            for parent in source.shards.iter_mut() {
+                if let Some(owner) = parent.owner {
+                    parent.assign_owner(owner, context.read_clock());
+                }
+            }
+        }
     }
 
     fn are_children_serving(&self, split: Split) -> bool {

@@ -77,7 +77,7 @@ impl Gateway {
             }
             if current.find_own_split().is_none() {
                 return Err(Error::invalid_request(format!(
-                    "another request has cancelled the split of index [{name}]"
+                    "another request has cancelled the split of index [{name}], or a shard has lost a table file"
                 )));
             }
             self.runtime.sleep(POLL_INTERVAL).await;

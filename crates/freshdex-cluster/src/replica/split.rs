@@ -42,7 +42,11 @@ impl ReplicaHost {
             let parent = self
                 .find_storage(parent_key)
                 .map(|storage| storage.get_manifest());
-            if let Some(parent) = parent.ok().filter(|manifest| manifest.is_terminal) {
+            // An earlier epoch's terminal manifest can be that of a cancelled split, which later writes have followed.
+            let epoch =
+                (self.endpoint.state.load().find_placement(parent_key)).map(|parent| parent.epoch);
+            let parent = parent.ok().filter(|manifest| Some(manifest.epoch) == epoch);
+            if let Some(parent) = parent.filter(|manifest| manifest.is_terminal) {
                 let mut child = parent.create_child(parent_key, &self.find_index(key)?.index, key);
                 if self.has_previous_sibling(key, parent_key) {
                     (child.ancestors.iter_mut()).for_each(|ancestor| ancestor.epoch_ends.clear());

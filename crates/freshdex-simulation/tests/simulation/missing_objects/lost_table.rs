@@ -237,39 +237,46 @@ fn split_is_refused_until_a_lost_table_file_is_put_back() {
     });
 }
 
+/// The later split must not start from the terminal manifests of the cancelled one.
 #[test]
-#[should_panic(expected = "known issue: a table file that is lost in a split")]
-fn known_issue_table_file_that_is_lost_in_a_split_stops_the_other_shards() {
-    let result = run_simulation(1, async |random| {
-        let fixture = start_splittable_index(1, random).await?;
-        let (cluster, settings) = (&fixture.workload.cluster, json!({"number_of_shards": 6}));
-        let machine = fixture.find_owner_machines().await?[0];
-        // Stops the split in the final flush of shard 0.
-        cluster.store.add_rule(5 * SECOND, move |request| {
-            let is_commit =
-                (request.method, request.object_kind) == (Method::Put, ObjectKind::Manifest);
-            (is_commit && request.machine == machine).then_some(StoreFault::Discard)
-        });
-        let gateway = (cluster.find_node((machine + 1) % 4)).context("the gateway has stopped")?;
-        let _split = fixture.workload.update_settings(&gateway, &settings);
-        let has_terminal_manifest = || {
-            (cluster.store.list_objects().values())
-                .any(|content| String::from_utf8_lossy(content).contains(r#""is_terminal":true"#))
-        };
-        let deadline = Instant::now() + 4 * SECOND;
-        while !has_terminal_manifest() {
-            ensure!(
-                Instant::now() < deadline,
-                "the split has not closed its parents"
-            );
-            sleep(SECOND / 10).await;
-        }
-        restart_without_table(&fixture, machine);
-        sleep(20 * SECOND).await;
-        Ok(fixture.check_other_shards_serve().await)
+fn table_file_that_is_lost_in_a_split_cancels_it() {
+    crate::assert_seeds_pass(8, |seed| {
+        run_simulation(seed, async |random| {
+            let fixture = start_splittable_index(seed, random).await?;
+            let (cluster, settings) = (&fixture.workload.cluster, json!({"number_of_shards": 6}));
+            let machine = fixture.find_owner_machines().await?[0];
+            // Stops the split in the final flush of shard 0.
+            cluster.store.add_rule(5 * SECOND, move |request| {
+                let is_commit =
+                    (request.method, request.object_kind) == (Method::Put, ObjectKind::Manifest);
+                (is_commit && request.machine == machine).then_some(StoreFault::Discard)
+            });
+            let gateway =
+                (cluster.find_node((machine + 1) % 4)).context("the gateway has stopped")?;
+            let _split = fixture.workload.update_settings(&gateway, &settings);
+            let has_terminal_manifest = || {
+                (cluster.store.list_objects().values()).any(|content| {
+                    String::from_utf8_lossy(content).contains(r#""is_terminal":true"#)
+                })
+            };
+            let deadline = Instant::now() + 4 * SECOND;
+            while !has_terminal_manifest() {
+                ensure!(
+                    Instant::now() < deadline,
+                    "the split has not closed its parents"
+                );
+                sleep(SECOND / 10).await;
+            }
+            let files = restart_without_table(&fixture, machine);
+            sleep(20 * SECOND).await;
+            fixture.check_other_shards_serve().await?;
+            fixture.put_objects(files);
+            cluster.wait_until_green().await?;
+            fixture.write_batches().await?;
+            fixture.workload.finish_splits().await?;
+            fixture.workload.restart_and_check().await
+        })
     });
-    (result.unwrap())
-        .expect("known issue: a table file that is lost in a split stops the other shards");
 }
 
 /// The index has no standbys.
