@@ -25,12 +25,20 @@ fn shard_with_corrupt_object_answers_nothing_until_object_is_restored() {
             let workload = &fixture.workload;
             let cluster = &fixture.workload.cluster;
             let kind = KINDS[fixture.seed as usize];
-            // Afterward recovery needs every file and the last segment.
+            // Afterward recovery needs the last segment, and every file that the manifest names.
             sleep(10 * SECOND).await;
             ensure!(workload.send_write(&fixture.owner).await, "a write failed");
             cluster.kill_all_nodes();
             sleep(SECOND).await;
-            let mut objects = cluster.store.list_objects().into_iter();
+            let mut objects = cluster.store.list_objects();
+            let manifest = &objects[&format!("indexes/{}/0/manifest", workload.index.id)];
+            let manifest = String::from_utf8_lossy(manifest).into_owned();
+            objects.retain(|path, _| {
+                let name =
+                    (path.split_once("/files/")).and_then(|(_, chunk)| chunk.split('/').next());
+                name.is_none_or(|name| manifest.contains(&format!("\"{name}\"")))
+            });
+            let mut objects = objects.into_iter();
             let (path, content) = (objects
                 .rfind(|(path, content)| ObjectKind::classify_object(path, content.len()) == kind))
             .with_context(|| format!("the store has no {kind:?}"))?;
