@@ -9,6 +9,6 @@
 **What the first design missed.** A node can keep the cancelled split's terminal manifest installed, and would start a later split's child from it, without the writes in between. A child now starts only from a terminal manifest of its parent's current epoch.
 An exhaustive model has one parent, two nodes with outdated states and manifests, two splits and failovers. It has no violation in 339,195 states, and fails without either rule.
 
-**Test.** `table_file_that_is_lost_in_a_split_cancels_it`, which also puts the file back, writes and splits again. It has not been run on real processes.
+**Test.** `table_file_that_is_lost_in_a_split_cancels_it`, which also puts the file back, writes and splits again. It catches the seeded defect of the first rule. It missed one of the second, because a parent flushes before it closes again, so only the model shows that rule. Nothing was run on real processes.
 
 **Cost.** The split's request fails and must be repeated. After a failover in a closed split, the children wait for the new owner's final flush.

@@ -30,10 +30,11 @@ pub(crate) struct PoolError {
 }
 
 type PoolResult = std::result::Result<Arc<PoolContent>, PoolError>;
+type PoolRead = OnceCell<PoolResult>;
 
 /// The running and the recent reads of pools, by the pool and by whether they seal it.
 #[derive(Default)]
-pub(crate) struct PoolReads(Mutex<BTreeMap<(PoolId, bool), Arc<OnceCell<PoolResult>>>>);
+pub(crate) struct PoolReads(Mutex<BTreeMap<(PoolId, bool), Arc<PoolRead>>>);
 
 impl PoolReads {
     /// Returns the pool as it was at some time during this call. The takeovers after a failure share one read, and each

@@ -267,6 +267,7 @@ fn lost_object_that_has_trimmed_its_pool_is_named() {
         fixture
             .check_red_reason(&format!("{path} is missing"))
             .await?;
+        fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
         fixture.put_objects(lost_objects);
         fixture.confirm_repair();
         fixture.workload.cluster.wait_until_green().await.map(drop)
