@@ -16,7 +16,7 @@ from cluster_harness import (
     repeat_test,
     require_result,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 load_tests = load_concurrent_tests
@@ -157,7 +157,6 @@ class FailingJobTest(ClusterTest):
     def test_health_names_a_flush_whose_upload_is_denied(self) -> None:
         self.check_denied_flush("/files/")
 
-    @expect_failure
     def test_health_names_a_flush_whose_manifest_is_denied(self) -> None:
         self.check_denied_flush("/manifest")
 

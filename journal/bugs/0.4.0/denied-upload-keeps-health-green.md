@@ -6,6 +6,8 @@
 
 **Fix.** Each 401 or 403 for a table file counts as a failure of its job, while the upload keeps retrying.
 
-**Open.** A denied PUT of the manifest, and other errors of the store, are not reported this way.
+The first fix missed the commit that follows: a denied PUT of the manifest, a checkpoint or a restore point hung `_flush` in the same way. A commit blocks all other jobs, whichever one started it, so it is a job type of its own, which every goal needs.
 
-**Test.** `test_health_names_a_flush_whose_upload_is_denied` in `tests/known_issues/test_open_rebuilds_and_disks.py`. `test_health_names_a_flush_whose_manifest_is_denied` is the expected failure.
+**Not covered.** Other errors of the store count as an outage, in which a job waits.
+
+**Tests.** `FailingJobTest` in `tests/known_issues/test_open_rebuilds_and_disks.py`, and `tests/known_issues/test_denied_commit.py`.

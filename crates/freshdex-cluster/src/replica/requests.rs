@@ -66,7 +66,7 @@ impl Request for MaintenanceRequest {
             is_reached &= table.get_purged_timestamp() >= through;
         }
         let is_required = |job_type: JobType| match job_type {
-            JobType::Flush => true,
+            JobType::Flush | JobType::ManifestCommit => true,
             JobType::Merge => matches!(goal, MaintenanceGoal::Merge | MaintenanceGoal::Purge),
             JobType::Purge | JobType::InheritedRewrite => goal == MaintenanceGoal::Purge,
             JobType::SpaceReclamation => false,
@@ -78,7 +78,7 @@ impl Request for MaintenanceRequest {
         };
         // Other requests set their goals again, and the next one starts with a new attempt.
         (signals.merge_through, signals.purge_through) = (Timestamp::ZERO, Timestamp::ZERO);
-        if job_type != JobType::Flush {
+        if !matches!(job_type, JobType::Flush | JobType::ManifestCommit) {
             signals.job_failures.remove_failure(job_type);
         }
         Err(Error::overloaded(format!(

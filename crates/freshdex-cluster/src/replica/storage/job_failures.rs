@@ -19,6 +19,9 @@ pub(crate) enum JobType {
     SpaceReclamation,
     #[strum(serialize = "rewrite of the files from a split or restore")]
     InheritedRewrite,
+    /// The last step of every other job. One commit runs at a time.
+    #[strum(serialize = "commit of the manifest")]
+    ManifestCommit,
 }
 
 struct JobFailure {

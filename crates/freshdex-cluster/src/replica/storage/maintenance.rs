@@ -23,7 +23,7 @@ use super::collection::{
 };
 use super::inherited::RewriteWindow;
 use super::job_failures::{JobType, MIN_RETRY_DELAY};
-use super::manifest::Manifest;
+use super::manifest::{Manifest, ManifestObject};
 use super::{ReplicaStorage, list_unused_names};
 use crate::flow::throttle::TransferLimit;
 use crate::metrics::Counter;
@@ -423,14 +423,8 @@ impl Maintainer<'_> {
             .await?;
         let files = edit.list_new_files();
         let limit = &self.upload_limits[kind as usize];
-        let (storage, runtime) = (self.storage.clone(), self.host.runtime.clone());
-        let uploader = self.storage.files.with_denial_observer(move |message| {
-            let (job_failures, now) =
-                (&mut storage.signals.lock().job_failures, runtime.get_time());
-            job_failures.record_failure(job_type, now, Error::unavailable(message));
-            // The upload retries by itself, so the job is still running.
-            job_failures.record_start(job_type);
-        });
+        let observer = self.create_denial_observer(job_type);
+        let uploader = self.storage.files.with_denial_observer(observer);
         if kind == JobKind::Flush {
             uploader.upload_files(files, limit).await?;
             (self.storage.signals.lock().flush_meter).finish_flush(self.host.runtime.get_time());
@@ -447,6 +441,18 @@ impl Maintainer<'_> {
             .await;
         }
         Ok(edit)
+    }
+
+    /// Returns a function that records a denied store request as a failure of `job_type`.
+    fn create_denial_observer(&self, job_type: JobType) -> impl Fn(String) + Send + Sync + use<> {
+        let (storage, runtime) = (self.storage.clone(), self.host.runtime.clone());
+        move |message| {
+            let (job_failures, now) =
+                (&mut storage.signals.lock().job_failures, runtime.get_time());
+            job_failures.record_failure(job_type, now, Error::unavailable(message));
+            // The request retries by itself, so the job is still running.
+            job_failures.record_start(job_type);
+        }
     }
 
     /// Files without any segment prove the loss of a log, so the child of a split logs a batch before it uploads one.
@@ -532,20 +538,21 @@ impl Maintainer<'_> {
     ) -> Result<(), ReplicaEvent> {
         let (host, storage) = (self.host, self.storage);
         let retention = self.get_retention(&committed.value);
+        let observer = self.create_denial_observer(JobType::ManifestCommit);
+        let store = host.transfer_store.with_denial_observer(observer);
         (self.checkpoint_writer.lock().await)
-            .prepare_checkpoints(
-                &host.transfer_store,
-                storage.key,
-                retention,
-                &committed.value,
-                &mut value,
-            )
+            .prepare_checkpoints(&store, storage.key, retention, &committed.value, &mut value)
             .await;
         value.log_pool = storage.signals.lock().log_pool;
         value.raise_cluster_version(self.host.endpoint.state.load().get_cluster_version());
-        (storage.prepare_restore_points(host, &committed.value, &mut value)).await;
-        let replace_manifest = || storage.manifest_object.replace_manifest(committed, &value);
+        (storage.prepare_restore_points(host, &store, &committed.value, &mut value)).await;
+        let manifest_object = match host.find_index(storage.key) {
+            Ok(index) => ManifestObject::new(&store, &index, storage.key),
+            Err(_) => storage.manifest_object.clone(),
+        };
+        let replace_manifest = || manifest_object.replace_manifest(committed, &value);
         let replaced = self.events.retry_operation(replace_manifest).await;
+        (storage.signals.lock().job_failures).remove_failure(JobType::ManifestCommit);
         *committed = replaced.ok_or(ReplicaEvent::Fenced)?;
         if location == OutputLocation::Memory {
             let error =

@@ -9,6 +9,7 @@
 use std::ops::RangeInclusive;
 
 use freshdex_core::Timestamp;
+use freshdex_wal::Store;
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaStorage;
@@ -91,6 +92,7 @@ impl ReplicaStorage {
     pub(super) async fn prepare_restore_points(
         &self,
         host: &ReplicaHost,
+        store: &Store,
         committed: &Manifest,
         next: &mut Manifest,
     ) {
@@ -99,9 +101,7 @@ impl ReplicaStorage {
         let [start, end] = [committed, next].map(|other| other.table.get_flushed_timestamp());
         if start < end && set.start.is_some_and(|retained| retained <= end) {
             let store_point = async |manifest: &Manifest| RestorePoint {
-                checkpoint: manifest
-                    .store_checkpoint(&host.transfer_store, self.key)
-                    .await,
+                checkpoint: manifest.store_checkpoint(store, self.key).await,
                 history_end: manifest.table.get_flushed_timestamp(),
             };
             let mut last = match (next.restore_points).pop_if(|last| last.history_end == start) {
