@@ -158,8 +158,7 @@ fn split_with_a_merge_backlog_fails_writes_for_at_most_10_s() {
 }
 
 #[test]
-#[should_panic(expected = "during the split")]
-fn known_issue_split_with_a_merge_backlog_fails_writes_for_over_10_s_with_the_key_limit() {
+fn split_with_a_merge_backlog_fails_writes_for_at_most_10_s_with_the_key_limit() {
     check_writes_during_split(KEY_LIMIT_AND_S3_LATENCY);
 }
 

@@ -3,6 +3,7 @@
 //! Every step has the same order: write the files, upload them, commit the manifest conditionally, install it.
 //! A crash in between leaves only unreferenced files. Queries read memory maps, which outlive any deletion.
 
+mod commit_group;
 mod space_recovery;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use freshdex_shard::{Job, MergeGoal, OutputLimit, TableEdit};
 use freshdex_wal::{Epoch, Versioned};
 use parking_lot::Mutex;
 
+use self::commit_group::CommitGroup;
 pub(crate) use self::space_recovery::DiskShortage;
 use self::space_recovery::RecoveryState;
 use super::checkpoint::{CheckpointWriter, Retention};
@@ -65,6 +67,7 @@ pub(crate) async fn maintain_storage(
         file_epoch: claimed.value.get_file_epoch(),
         rewrite_window: RewriteWindow::default(),
         committed: tokio::sync::Mutex::new(claimed),
+        commit_group: Mutex::default(),
         checkpoint_writer: Default::default(),
         jobs: Mutex::default(),
         next_space_search_time: Mutex::default(),
@@ -125,6 +128,7 @@ struct Maintainer<'a> {
     file_epoch: Epoch,
     rewrite_window: RewriteWindow,
     committed: tokio::sync::Mutex<Versioned<Manifest>>,
+    commit_group: Mutex<CommitGroup>,
     checkpoint_writer: tokio::sync::Mutex<CheckpointWriter>,
     jobs: Mutex<JobNumbers>,
     next_space_search_time: Mutex<Time>,
@@ -156,6 +160,8 @@ impl Maintainer<'_> {
                 (event, ..) = workers => return event,
                 () = exhaustion => {}
             }
+            // The files of a cancelled merge are garbage.
+            drop(self.commit_group.lock().take_edits());
             self.jobs.lock().running.clear();
             let now = self.host.runtime.get_time();
             (self.storage.signals.lock().job_failures).record_cancellation(now);
@@ -197,7 +203,9 @@ impl Maintainer<'_> {
             };
             match result {
                 Ok(edit) => {
-                    if let Err(event) = self.commit_edit(kind, &[edit], OutputLocation::Cache).await
+                    if let Err(event) = self
+                        .commit_edit(kind, vec![edit], OutputLocation::Cache)
+                        .await
                     {
                         return event;
                     }
@@ -469,19 +477,37 @@ impl Maintainer<'_> {
     async fn commit_edit(
         &self,
         kind: JobKind,
-        edits: &[TableEdit],
+        edits: Vec<TableEdit>,
         location: OutputLocation,
     ) -> Result<(), ReplicaEvent> {
         let host = self.host;
         let storage = self.storage;
+        let (flushes, mut merges) = match kind {
+            JobKind::Flush => (edits, Vec::new()),
+            JobKind::Merge | JobKind::InheritedRewrite => (Vec::new(), edits),
+        };
+        let group_number = (!host.transfer_store.get_key_write_interval().is_zero())
+            .then(|| self.commit_group.lock().add_edits(&mut merges));
         let mut committed = self.committed.lock().await;
+        if let Some(number) = group_number {
+            if kind != JobKind::Flush && self.commit_group.lock().is_taken(number) {
+                return Ok(());
+            }
+            let writable_time = self.commit_group.lock().writable_time;
+            let delay = writable_time.saturating_sub(host.runtime.get_time());
+            host.runtime.sleep(delay).await;
+            merges = self.commit_group.lock().take_edits();
+        }
         // Children depend on the files of a terminal manifest.
-        if committed.value.is_terminal && kind != JobKind::Flush {
+        if committed.value.is_terminal {
+            merges.clear();
+        }
+        if kind != JobKind::Flush && merges.is_empty() {
             return Ok(());
         }
         let mut value = committed.value.clone();
         value.revision += 1;
-        for edit in edits {
+        for edit in flushes.iter().chain(&merges) {
             value.table = value.table.apply_edit(edit).map_err(ReplicaEvent::Failed)?;
         }
         let flushed_timestamp = value.table.get_flushed_timestamp();
@@ -501,7 +527,7 @@ impl Maintainer<'_> {
         let previous = storage.get_manifest();
         self.commit_manifest(&mut committed, value, location)
             .await?;
-        if kind != JobKind::Flush {
+        if !merges.is_empty() {
             host.disk_budget.record_merge_commit();
             // Garbage collection would remove the inputs seconds later.
             if host
@@ -515,15 +541,12 @@ impl Maintainer<'_> {
                 storage.files.remove_cached_files(unused_names).await;
             }
         }
-        host.metrics.add_count(
-            if kind == JobKind::Flush {
-                Counter::Flushes
-            } else {
-                Counter::Merges
-            },
-            1,
-        );
-        let base_merge_count = edits.iter().filter(|edit| edit.is_base_merge()).count();
+        (host.metrics).add_count(Counter::Flushes, u64::from(kind == JobKind::Flush));
+        host.metrics.add_count(Counter::Merges, merges.len() as u64);
+        // A flush that recovers disk space comes with purges.
+        let base_merge_count = (flushes.iter().chain(&merges))
+            .filter(|edit| edit.is_base_merge())
+            .count();
         host.metrics
             .add_count(Counter::BaseMerges, base_merge_count as u64);
         Ok(())
@@ -554,6 +577,8 @@ impl Maintainer<'_> {
         let replaced = self.events.retry_operation(replace_manifest).await;
         (storage.signals.lock().job_failures).remove_failure(JobType::ManifestCommit);
         *committed = replaced.ok_or(ReplicaEvent::Fenced)?;
+        self.commit_group.lock().writable_time =
+            host.runtime.get_time() + store.get_key_write_interval();
         if location == OutputLocation::Memory {
             let error =
                 Error::internal("the shard is opened again, to free space in the cache directory");

@@ -104,7 +104,7 @@ impl Maintainer<'_> {
         let error = match self.prepare_recovery().await {
             Ok((kind, edits)) => {
                 return self
-                    .commit_edit(kind, &edits, OutputLocation::Memory)
+                    .commit_edit(kind, edits, OutputLocation::Memory)
                     .await
                     .err();
             }
