@@ -8,8 +8,9 @@ use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, StoreFault};
 use tokio::time::sleep;
 
+use crate::each_confirmation::run_directed;
 use crate::lease::create_replicated_topology;
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology};
 
 const SEED_COUNT: u64 = 32;
 const MILLISECOND: Duration = Duration::from_millis(1);
