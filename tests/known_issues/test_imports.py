@@ -142,7 +142,7 @@ class ImportTest(SharedNodeTestCase):
             "amounts": [1234567.89 + number for number in range(8)],
             "coordinates": [52.5200081] * 8,
             "rounded": [0.123456789, 20.5] * 4,
-            "computed": [100 / 3] * 8,
+            "computed": [100 / 3] * 32,
         }
         parquet_path = self.directory / "rows.parquet"
         pyarrow.parquet.write_table(pyarrow.Table.from_pylist([row]), parquet_path)

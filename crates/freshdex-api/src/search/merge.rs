@@ -234,18 +234,18 @@ impl Search {
             }));
         }
         self.format.merged_timeout = self.timeout;
-        // Highlights and inner hits keep the query.
-        let is_kept = |key: &&str| match *key {
-            "query" => {
-                body.find_member("highlight").is_some() || !self.format.inner_hits.is_empty()
-            }
-            _ => true,
+        let keeps_query = body.find_member("highlight").is_some()
+            || !(self.format.inner_hits.is_empty() && self.format.query_names.is_empty());
+        let measure_member = |key| {
+            body.find_member(key)
+                .map_or(0, |value| 2 * value.to_string().len())
         };
-        self.format.hit_format_bytes = (["query", "highlight", "script_fields"]
-            .into_iter()
-            .filter(is_kept))
-        .filter_map(|key| Some(2 * body.find_member(key)?.to_string().len()))
+        let hit_keys = ["highlight", "script_fields", "fields", "docvalue_fields"].into_iter();
+        self.format.hit_format_bytes = (hit_keys
+            .chain(keeps_query.then_some("query"))
+            .map(measure_member))
         .sum();
+        self.format.sort_bytes = measure_member("sort");
         let window_size = self.request.get_window_size();
         self.format.merged_page = self.request.offset as usize..window_size as usize;
         (self.request.offset, self.request.limit) = (0, window_size);
@@ -282,6 +282,7 @@ impl MergedResults {
                 (format.aggregations, format.deferred_aggregations) = (None, None);
             }
             if hit_count == 0 {
+                format.query_names = Vec::new();
                 (format.fields, format.inner_hits, format.hit_format_bytes) = (None, Vec::new(), 0);
             }
             result.format.common_kinds.clone_from(&common_kinds);
@@ -401,7 +402,7 @@ impl MergedResults {
             .chain(
                 self.results
                     .iter()
-                    .map(|result| result.format.hit_format_bytes),
+                    .map(|result| result.format.hit_format_bytes + result.format.sort_bytes),
             )
             .chain(aggregations.map(AggregationResult::estimate_size_bytes))
             .sum()

@@ -36,8 +36,9 @@ pub struct ResponseFormat {
     pub(super) common_kinds: Vec<Option<freshdex_core::schema::FieldKind>>,
     /// The `timeout` of a search of several indexes.
     pub merged_timeout: Option<std::time::Duration>,
-    /// About the memory of `fields` and `inner_hits`, in a search of several indexes.
+    /// About the memory of what only a hit needs, and of `sort`, in a search of several indexes.
     pub(super) hit_format_bytes: usize,
+    pub(super) sort_bytes: usize,
     pub(super) deferred_aggregations: Option<Arc<super::merge::DeferredAggregations>>,
 }
 

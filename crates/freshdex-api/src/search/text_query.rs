@@ -433,6 +433,16 @@ impl<'a> QueryParser<'a> {
         name: &str,
         options: &MatchOptions<'_, '_>,
     ) -> Result<Option<Query>> {
+        let earlier_operand = self.ambiguous_operand.clone();
+        let query = self.match_field(name, options);
+        // OpenSearch then skips a value beyond the type's range, which matches no row here either.
+        if options.is_lenient {
+            self.ambiguous_operand = earlier_operand;
+        }
+        query
+    }
+
+    fn match_field(&mut self, name: &str, options: &MatchOptions<'_, '_>) -> Result<Option<Query>> {
         let apply_leniency = |query: Result<Query>| match query {
             Err(_) if options.is_lenient => Ok(None),
             query => query.map(Some),

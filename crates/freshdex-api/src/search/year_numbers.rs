@@ -40,8 +40,9 @@ pub(super) fn convert_year_number<'a>(
 
 /// Returns the query for the rows in which `field_id` may have a year that was indexed as milliseconds.
 pub(crate) fn create_ambiguous_year_query(schema: &Schema, field_id: FieldId) -> Query {
-    let [lower, upper] = [YEAR_NUMBERS.start(), YEAR_NUMBERS.end()]
-        .map(|&millis| Bound::Included(Scalar::Integer(millis)));
+    // The first of them is far more often the lowest `TIMESTAMP` of MySQL than the year 1000.
+    let [lower, upper] = [YEAR_NUMBERS.start() + 1, *YEAR_NUMBERS.end()]
+        .map(|millis| Bound::Included(Scalar::Integer(millis)));
     let query = Query::Range {
         field_id,
         lower,

@@ -50,7 +50,8 @@ impl ShardWriter {
         let columns = Vec::from_iter((0..).zip(&schema.fields).filter_map(|(field_id, field)| {
             match context.layout.get_field(field_id).target {
                 FieldTarget::Attribute(attribute_id)
-                    if field.kind == FieldKind::Date && field.get_stage() == FieldStage::Live =>
+                    if field.kind == FieldKind::Date
+                        && field.get_stage() != FieldStage::Retired =>
                 {
                     Some((field_id, attribute_id))
                 }

@@ -279,7 +279,12 @@ impl<'a> ClauseBuilder<'_, 'a> {
         let mut queries = Vec::new();
         for &(name, factor) in fields {
             let kind = self.parser.find_searchable_field(name)?.1.kind;
-            match create_query(self, name) {
+            let earlier_operand = self.parser.ambiguous_operand.clone();
+            let query = create_query(self, name);
+            if self.is_lenient {
+                self.parser.ambiguous_operand = earlier_operand;
+            }
+            match query {
                 Err(_)
                     if self.is_lenient
                         && !matches!(kind, FieldKind::Text { .. } | FieldKind::Keyword { .. }) => {}

@@ -39,7 +39,9 @@ impl Shape {
                     DataType::List(_) => self.kinds |= NESTED_ARRAY,
                     DataType::Float64 if !self.has_amounts => {
                         let numbers = lists.values().as_primitive::<Float64Type>();
-                        self.has_amounts = numbers.iter().flatten().any(is_precise_amount);
+                        let (_, length) = self.length_range.unwrap_or_default();
+                        self.has_amounts = (numbers.iter().flatten())
+                            .any(|number| is_precise_amount(number, length));
                     }
                     data_type => self.has_amounts |= data_type.is_decimal(),
                 }

@@ -42,21 +42,19 @@ pub fn classify_number(text: &str) -> Kinds {
     }
 }
 
-/// Returns whether `number` is an amount or a coordinate, whose digits a vector's 32 bits would change. A computed
-/// component of a vector is small or has more decimals.
-pub fn is_precise_amount(number: f64) -> bool {
-    const MIN_MAGNITUDE: f64 = 16.0;
-    const MAX_DECIMAL_COUNT: usize = 7;
-    let has_few_decimals = || {
-        (number.to_string().split_once('.'))
-            .is_none_or(|(_, decimals)| decimals.len() <= MAX_DECIMAL_COUNT)
+/// Returns whether `number`, in a list of `length` numbers, is an amount or a coordinate whose digits a vector's 32 bits
+/// would change. The components of a vector are small, and a long list is more likely to be one.
+pub fn is_precise_amount(number: f64, length: usize) -> bool {
+    let min_magnitude = if length < super::MIN_EMBEDDING_DIMENSION {
+        8.0
+    } else {
+        1000.0
     };
     let rounded = number as f32;
-    number.abs() >= MIN_MAGNITUDE
+    number.abs() >= min_magnitude
         && number.is_finite()
         && f64::from(rounded) != number
         && rounded.to_string().parse() != Ok(number)
-        && has_few_decimals()
 }
 
 /// A quoted value has the kind of the unquoted one.

@@ -161,7 +161,8 @@ impl Shape {
                 let parse_number =
                     |element: &JsonValue<'_>| element.get_scalar_text()?.parse().ok();
                 self.has_amounts = self.has_amounts
-                    || (elements.iter().filter_map(parse_number)).any(is_precise_amount);
+                    || (elements.iter().filter_map(parse_number))
+                        .any(|number| is_precise_amount(number, elements.len()));
                 return elements
                     .iter()
                     .for_each(|element| self.observe_value(element));
