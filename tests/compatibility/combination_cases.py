@@ -86,6 +86,8 @@ def list_term_requests() -> Iterator[Request]:
         ("path", "a\0*"),
     ]:
         queries.append({"query_string": {"query": text, "default_field": field}})
+    for fields, text in itertools.product([["title"], ["t*e"], ["code"]], ["> north", ">5 north", "<b", "title:>5"]):
+        queries.append({"query_string": {"query": text, "fields": fields}})
     for field, terms in [("tags", ["abd", "abe"]), ("tags", ["abd"]), ("tags", []), ("title", ["4", "north"])]:
         terms_set = {"terms": terms, "minimum_should_match_script": {"source": "params.num_terms"}}
         queries.append({"terms_set": {field: terms_set}})
@@ -201,7 +203,9 @@ def list_value_requests() -> Iterator[Request]:
     searches: list[Json] = [
         {"query": {"geo_distance": {"distance": "10km", "location": origin}}} for origin in ["10,-10", "-80,170"]
     ]
-    for field, kind in itertools.product(["price", "weight"], ["stats", "terms", "value_count", "cardinality"]):
+    for field, kind in itertools.product(
+        ["price", "weight"], ["stats", "terms", "value_count", "cardinality", "missing"]
+    ):
         searches.append({"size": 0, "aggs": {"result": {kind: {"field": field, "missing": 0.04}}}})
     for is_keyed in [True, False]:
         ranks = {"field": "price", "values": [100, 100], "keyed": is_keyed}

@@ -45,3 +45,46 @@ class QueryStringTest(SharedNodeTestCase):
     def test_comparison_before_a_word_is_a_range(self) -> None:
         self.create_index("shop", {"brand": "text"}, [{"brand": "south"}])
         self.assertEqual(self.search_text(">5 north", "brand"), ["0"])
+
+
+class ComparisonTest(SharedNodeTestCase):
+    def create_query(self, fields: list[str]) -> Json:
+        rows = [{"title": title} for title in ("red shoe", "cable", "5 north", "zebra")]
+        self.create_index("shop", {"title": "text", "brand": "text"}, rows)
+        return {"query_string": {"query": "> shoe", "fields": fields}}
+
+    def list_matches(self, query: Json) -> list[str]:
+        return list_ids(self.require_success("POST", "/shop/_search", {"query": query, "sort": "_id"}))
+
+    def test_two_fields_search_the_words(self) -> None:
+        self.assertEqual(self.list_matches(self.create_query(["title", "brand"])), ["0"])
+
+    def test_one_field_searches_the_words(self) -> None:
+        self.assertEqual(self.list_matches(self.create_query(["title"])), ["0"])
+
+    def test_field_pattern_deletes_only_rows_with_the_words(self) -> None:
+        self.require_success("POST", "/shop/_delete_by_query", {"query": self.create_query(["*"])})
+        self.assertEqual(self.list_matches({"match_all": {}}), ["1", "2", "3"])
+
+
+class SumCursorTest(SharedNodeTestCase):
+    def list_paged_ranks(self, mode: str, missing: str) -> list[int]:
+        """Stops after 10 pages. The index `shop-old` lacks the field, so that `unmapped_type` applies."""
+        self.create_index("shop-new", {"rank": "long", "stock": "integer"}, [{"rank": 1}, {"rank": 3}])
+        self.create_index("shop-old", {"rank": "long"}, [{"rank": 0}, {"rank": 2}])
+        key = {"stock": {"mode": mode, "missing": missing, "unmapped_type": "long"}}
+        body: Json = {"size": 1, "sort": [key, "rank"]}
+        ranks: list[int] = []
+        while len(ranks) < 10 and (hits := self.require_success("POST", "/shop-*/_search", body)["hits"]["hits"]):
+            ranks.append(hits[0]["_source"]["rank"])
+            body["search_after"] = hits[0]["sort"]
+        return ranks
+
+    def test_pages_by_maximum_have_each_row_once(self) -> None:
+        self.assertEqual(self.list_paged_ranks("max", "_last"), [0, 1, 2, 3])
+
+    def test_pages_by_sum_repeat_no_row(self) -> None:
+        self.assertEqual(self.list_paged_ranks("sum", "_last"), [0, 1, 2, 3])
+
+    def test_pages_by_sum_skip_no_row(self) -> None:
+        self.assertEqual(self.list_paged_ranks("sum", "_first"), [0, 1, 2, 3])

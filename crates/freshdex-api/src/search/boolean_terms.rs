@@ -12,12 +12,16 @@ use freshdex_core::value::Scalar;
 use super::Search;
 
 impl Search {
-    /// Replaces those clauses by a [`Query::Match`]. Below cluster version 5, they score 1 on every node.
+    /// Replaces those clauses by a [`Query::Match`]. Below cluster version 5, they score 1 on every node, and so do
+    /// fuzzy keywords.
     pub(crate) fn score_boolean_terms(&mut self, schema: &Schema, version: ClusterVersion) {
-        if version < ClusterVersion::V5 {
-            return;
-        }
         let request = &mut self.request;
+        if version < ClusterVersion::V5 {
+            let rescorers = (request.phases.iter_mut()).flat_map(|phases| &mut phases.rescorers);
+            return (rescorers.map(|rescorer| &mut rescorer.query))
+                .chain([&mut request.query])
+                .for_each(|query| remove_fuzzy_keyword_scores(schema, query));
+        }
         let may_use_scores = request.phases.is_some()
             || !request.aggregations.is_empty()
             || request.limit > 0 && request.sort.is_empty()
@@ -32,6 +36,20 @@ impl Search {
                 .map(|rescorer| &mut rescorer.query))
             .chain(groups.map(|group| &mut group.query))
             .for_each(|query| convert_clauses(schema, query, true));
+        }
+    }
+}
+
+fn remove_fuzzy_keyword_scores(schema: &Schema, query: &mut Query) {
+    match query {
+        Query::Fuzzy(fuzzy) if schema.get_field(fuzzy.field_id).is_attribute() => {
+            *query = Query::ConstantScore {
+                filter: std::mem::replace(query, Query::MatchNone).into(),
+                score: 1.0,
+            }
+        }
+        _ => {
+            (query.list_children_mut()).for_each(|child| remove_fuzzy_keyword_scores(schema, child))
         }
     }
 }

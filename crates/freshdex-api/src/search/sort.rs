@@ -183,8 +183,14 @@ fn parse_sort_key(
     options.check_all_taken().map(|()| key)
 }
 
-/// Returns the type of the sort values of `key`.
+/// Returns the type of the sort values of `key`, whose extreme a hit shows for a missing value.
 pub(super) fn get_value_kind(schema: &Schema, key: &SortKey) -> FieldKind {
+    find_missing_sum(schema, key)
+        .map_or_else(|| get_computed_kind(schema, key), |_| FieldKind::Integer)
+}
+
+/// Like [`get_value_kind`], but a sum of `integer` values is a `long`.
+fn get_computed_kind(schema: &Schema, key: &SortKey) -> FieldKind {
     match key.target {
         SortTarget::Score => FieldKind::Float,
         SortTarget::Distance(_) => FieldKind::Double,
@@ -248,8 +254,8 @@ pub(super) fn parse_search_after(
         return Err(values.create_type_error("search_after", &expected));
     }
     let parse_position = |(index, (key, value))| match common_kinds.get::<usize>(index) {
-        Some(&Some(common)) if is_number(get_value_kind(schema, key)) => {
-            parse_common_value(key, [get_value_kind(schema, key), common], value)
+        Some(&Some(common)) if is_number(get_computed_kind(schema, key)) => {
+            parse_common_value(key, [get_computed_kind(schema, key), common], value)
         }
         _ => parse_sort_value(schema, clock, key, value).map(CursorPosition::At),
     };
@@ -288,7 +294,7 @@ fn parse_sort_value(
         SortTarget::Field(field_id) => schema.get_field(field_id),
         SortTarget::Nested(ref sort) => schema.get_field(sort.field_id),
     };
-    let kind = get_value_kind(schema, key);
+    let kind = get_computed_kind(schema, key);
     if *value == JsonValue::Null {
         return Ok(None);
     }
@@ -362,7 +368,7 @@ pub(super) fn write_sort_value(
     common_kind: Option<FieldKind>,
     value: &SortValue,
 ) {
-    let kind = get_value_kind(schema, key);
+    let kind = get_computed_kind(schema, key);
     if let Some(common_kind) = common_kind {
         return write_common_value(output, key, [kind, common_kind], value);
     }

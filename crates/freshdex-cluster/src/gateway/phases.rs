@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use freshdex_core::Result;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::phases::SearchPhases;
 use freshdex_core::query::Query;
 use freshdex_core::scoring::ScoringStatistics;
@@ -49,6 +50,9 @@ impl IndexReader for PlanReader<'_> {
     }
 
     async fn collect_statistics(&self, query: Query) -> Result<ScoringStatistics> {
+        if self.gateway.endpoint.state.load().get_cluster_version() < ClusterVersion::V5 {
+            return Ok(ScoringStatistics::Shard);
+        }
         let request = Arc::new(SearchRequest {
             statistics: ScoringStatistics::Index,
             ..SearchRequest::new(query, 1)

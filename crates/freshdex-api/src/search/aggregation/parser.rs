@@ -204,6 +204,7 @@ impl<'p, 't, 'a> AggregationParser<'p, 't, 'a> {
         }
         let (mut field_id, mut field) = self.take_field(unmapped_type)?;
         if let Some(missing) = self.options.take_optional("missing")
+            && self.definition.type_name != "missing"
             && self.would_round_number(field, missing)
         {
             (field_id, field) = self.set_computation(Computation::Double { field_id }, "double");

@@ -22,6 +22,8 @@ struct Parser<'s, 'p, 'a> {
     default_patterns: &'s [JsonValue<'s>],
     /// Resolved on first use, so that a query that names its fields does not count as a search of all.
     default_fields: Option<Vec<(&'s str, f32)>>,
+    /// Whether a text without a field name can be a comparison such as `>5`. As in OpenSearch, it cannot with `fields`.
+    has_default_field: bool,
     allows_leading_wildcard: bool,
     phrase_slop: u32,
     phrase_tie_breaker: f32,
@@ -34,7 +36,12 @@ pub(super) fn parse_text(
     text: &str,
     options: &mut Options<'_, '_>,
 ) -> Result<Option<Query>> {
+    let has_fields =
+        (options.take_optional("fields")).is_some_and(|fields| !fields.list_elements().is_empty());
+    let has_default_field = options.take_optional("default_field").is_some()
+        || !has_fields && default_patterns == [JsonValue::String("*".into())];
     let mut parser = Parser {
+        has_default_field,
         builder,
         tokens: &list_tokens(text)?,
         default_patterns,
@@ -259,7 +266,7 @@ impl<'s> Parser<'s, '_, '_> {
         field: Option<&str>,
         text: &'t str,
     ) -> Option<(&'static str, &'t str)> {
-        self.find_only_field(field)?;
+        (self.find_only_field(field)).filter(|_| field.is_some() || self.has_default_field)?;
         let operators = [(">=", "gte"), ("<=", "lte"), (">", "gt"), ("<", "lt")];
         operators.into_iter().find_map(|(operator, key)| {
             Some((
