@@ -14,7 +14,7 @@ from cluster_harness import (
     repeat_test,
     require_result,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from test_open_backups import offset_wall_clock
 
 load_tests = load_concurrent_tests
@@ -33,7 +33,6 @@ def restore_time(cluster: Cluster, time_text: str) -> int:
 
 
 class RestoreTest(ClusterTest):
-    @expect_failure
     @repeat_test
     def test_idle_shard_does_not_block_a_restore_beside_a_red_shard(self) -> None:
         """Only the shard of row 1 is written after the history has started."""

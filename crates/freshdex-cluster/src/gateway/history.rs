@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::date::format_date;
 use freshdex_core::service::IndexId;
 use freshdex_core::snapshot::HistoryStatus;
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Timestamp};
 use freshdex_runtime::{Pool, Time};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -16,12 +18,15 @@ use super::Gateway;
 use crate::catalog::retention::{RestoreSource, Window};
 use crate::catalog::timeline::{AmbiguousTime, Timeline};
 use crate::catalog::{ClusterState, ShardKey};
-use crate::replica::requests::MaintenanceGoal;
+use crate::replica::requests::{MaintenanceGoal, MaintenanceRequest};
 use crate::replica::storage::history::list_history;
+use crate::replica::storage::manifest::Manifest;
+use crate::rpc::Alternative;
 
 /// A time may be this far after the present or after a deletion, because the client has another clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+const EXTENSION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Measuring a history lists all its objects.
 const SIZE_VALIDITY: Duration = Duration::from_mins(1);
@@ -108,7 +113,7 @@ fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(In
 }
 
 impl Gateway {
-    /// Returns the definition and the pin for `time_millis`, once every shard has flushed that far or is retired.
+    /// Returns the definition and the pin for `time_millis`, once every shard has stored that much or is retired.
     pub(super) async fn flush_history(
         &self,
         index_name: &str,
@@ -129,10 +134,16 @@ impl Gateway {
                 .read_manifests(&state, index_id)
                 .await
                 .unwrap_or_default();
-            let flushed_timestamps = manifests
-                .iter()
-                .map(|other| other.table.get_flushed_timestamp());
-            if index.is_none() || flushed_timestamps.min() >= Some(timestamp) {
+            let stored_timestamps = manifests.iter().map(Manifest::get_stored_timestamp);
+            if index.is_none() || stored_timestamps.min() >= Some(timestamp) {
+                // An index that was restored below cluster version 5 can inherit timestamps from after its creation.
+                let lacks_point = |other: &Manifest| other.find_restore_point(timestamp).is_none();
+                if index.is_some() && manifests.iter().any(lacks_point) {
+                    return Err(Error::invalid_request(format!(
+                        "[time] {} precedes the first restore point of index [{index_name}]; choose a later time",
+                        format_date(time_millis)
+                    )));
+                }
                 let retention = state.retention.clone();
                 let find_definition =
                     move || retention.indexes[&index_id].find_definition(timestamp);
@@ -158,9 +169,54 @@ impl Gateway {
                 None => false,
             };
             if !is_flushed {
+                (self.extend_histories(&state, index_id, &manifests, timestamp)).await;
                 self.runtime.sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    /// Asks the owners that lag behind `timestamp` to store their histories up to there, and waits briefly for that.
+    async fn extend_histories(
+        &self,
+        state: &ClusterState,
+        index_id: IndexId,
+        manifests: &[Manifest],
+        timestamp: Timestamp,
+    ) {
+        // A flush shows that the index's read timestamp has passed it, so no further batch commits below it.
+        let is_final =
+            (manifests.iter()).any(|other| other.table.get_flushed_timestamp() >= timestamp);
+        if !is_final || state.get_cluster_version() < ClusterVersion::V5 {
+            return;
+        }
+        let extend_history = |shard_id| async move {
+            let key = ShardKey { index_id, shard_id };
+            let request = || MaintenanceRequest {
+                key,
+                goal: MaintenanceGoal::History,
+                through: timestamp,
+            };
+            while let Some(owner) = state.find_owner(key)
+                && self
+                    .replicas
+                    .call_node(owner, request(), Alternative::None)
+                    .await
+                    == Ok(false)
+            {
+                self.runtime.sleep(RETRY_DELAY).await;
+            }
+        };
+        let shards = (0..)
+            .zip(manifests)
+            .filter(|(_, other)| other.get_stored_timestamp() < timestamp);
+        let requests = join_all(
+            Vec::from_iter(shards.map(|(shard_id, _)| shard_id))
+                .into_iter()
+                .map(extend_history),
+        );
+        self.runtime
+            .run_with_timeout(EXTENSION_TIMEOUT, requests)
+            .await;
     }
 
     /// Returns one status for each index, which includes the ancestors that it was split from.

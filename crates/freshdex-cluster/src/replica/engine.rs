@@ -226,6 +226,9 @@ impl Engine {
         if let Some(newer) = watermark.filter(|_| watermark > self.applied) {
             let previous = self.applied.replace(newer);
             self.storage.set_readable_range(newer.timestamp);
+            if previous.is_none_or(|previous| previous.epoch != newer.epoch) {
+                self.storage.signals.lock().applied_epoch = newer.epoch;
+            }
             if !self.defers_reports || previous.is_none_or(|previous| previous.epoch != newer.epoch)
             {
                 context.schedule_report(Duration::ZERO);

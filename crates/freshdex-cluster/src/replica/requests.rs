@@ -28,6 +28,8 @@ pub(crate) enum MaintenanceGoal {
     Fold,
     /// They are in the base, and no file has an entry that they have replaced or removed.
     Purge,
+    /// A restore point has them, without a flush. Another shard must have flushed the timestamp. From cluster version 5.
+    History,
 }
 
 /// To the owner: pursues `goal`, and replies whether it is reached. Fails if a job that it needs keeps failing.
@@ -47,6 +49,9 @@ impl Request for MaintenanceRequest {
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<bool> {
         let Self { key, goal, through } = self;
         let storage = host.find_storage(key)?;
+        if goal == MaintenanceGoal::History {
+            return Ok(storage.request_history(through));
+        }
         if goal == MaintenanceGoal::Flush {
             storage.request_freeze(through);
         }

@@ -149,7 +149,7 @@ impl ReplicaStorage {
         drop(released);
     }
 
-    /// Stores the batches above `start`, the installed flushed timestamp, up to the freeze at `end`.
+    /// Stores the batches above `start`, the installed flushed timestamp, up to `end`, which the replica has applied.
     pub(super) async fn upload_history(
         &self,
         host: &ReplicaHost,
@@ -160,20 +160,19 @@ impl ReplicaStorage {
         let mut batches = self.unflushed_batches.lock().clone();
         batches.retain(|batch| start < batch.timestamp && batch.timestamp <= end);
         let (mut objects, mut group, mut group_bytes) = (Vec::new(), Vec::new(), 0);
+        let directory = get_history_directory(self.key);
         for batch in batches {
             let timestamp = batch.timestamp;
             group_bytes += get_encoded_bytes(&batch);
             group.push(batch);
-            if group_bytes >= OBJECT_BYTES || timestamp == end {
-                let path = format!(
-                    "{}/{}-{}",
-                    get_history_directory(self.key),
-                    start.0,
-                    timestamp.0
-                );
+            if group_bytes >= OBJECT_BYTES {
+                let path = format!("{directory}/{}-{}", start.0, timestamp.0);
                 objects.push((path, std::mem::take(&mut group)));
                 (start, group_bytes) = (timestamp, 0);
             }
+        }
+        if start < end {
+            objects.push((format!("{directory}/{}-{}", start.0, end.0), group));
         }
         let upload_object = |(path, batches): (String, Vec<_>)| async move {
             let encode = move || encode_batches(&batches);

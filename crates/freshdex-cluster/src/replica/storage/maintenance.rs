@@ -519,10 +519,23 @@ impl Maintainer<'_> {
         if kind == JobKind::Flush {
             // A replica that opens this manifest can neither read below it nor answer status requests about batches in
             // it.
-            wait_until(host, || {
-                storage.signals.lock().settled_through >= flushed_timestamp
-            })
-            .await;
+            while storage.signals.lock().settled_through < flushed_timestamp {
+                // Beside a red shard the wait does not end.
+                if storage
+                    .find_requested_history(&host.endpoint.state.load(), &committed.value)
+                    .is_some()
+                {
+                    self.commit_retention(&mut committed).await?;
+                    value = Manifest {
+                        revision: committed.value.revision + 1,
+                        table: value.table,
+                        is_terminal: value.is_terminal,
+                        replay_point: value.replay_point,
+                        ..committed.value.clone()
+                    };
+                }
+                host.runtime.sleep(POLL_INTERVAL).await;
+            }
         }
         let previous = storage.get_manifest();
         self.commit_manifest(&mut committed, value, location)
@@ -594,6 +607,17 @@ impl Maintainer<'_> {
         Ok(())
     }
 
+    /// Commits the same table with the checkpoints and the restore points that are needed now.
+    async fn commit_retention(
+        &self,
+        committed: &mut Versioned<Manifest>,
+    ) -> Result<(), ReplicaEvent> {
+        let mut value = committed.value.clone();
+        value.revision += 1;
+        self.commit_manifest(committed, value, OutputLocation::Cache)
+            .await
+    }
+
     fn get_retention(&self, committed: &Manifest) -> Retention {
         let signals = self.storage.signals.lock();
         // A forced purge promises that the replaced files leave the store, and writes wait for the last flush of a split.
@@ -613,7 +637,8 @@ impl Maintainer<'_> {
         }
     }
 
-    /// Commits a manifest whenever a checkpoint is no longer needed, because an idle shard has no other commits.
+    /// Commits a manifest whenever a checkpoint is no longer needed or a restore requests the history, because an idle
+    /// shard has no other commits.
     async fn release_checkpoints_forever(&self) -> ReplicaEvent {
         let has_unused_checkpoint = |manifest: &Manifest| {
             if manifest.checkpoints.is_empty() && manifest.restore_points.is_empty() {
@@ -627,21 +652,21 @@ impl Maintainer<'_> {
             (checkpoints != manifest.checkpoints || points != manifest.restore_points)
                 && !self.is_closed()
         };
+        let needs_commit = |manifest: &Manifest| {
+            let state = self.host.endpoint.state.load();
+            has_unused_checkpoint(manifest)
+                || (self.storage.find_requested_history(&state, manifest)).is_some()
+        };
         loop {
             self.storage.housekeeping.notified().await;
-            if !has_unused_checkpoint(&self.storage.get_manifest()) {
+            if !needs_commit(&self.storage.get_manifest()) {
                 continue;
             }
             let mut committed = self.committed.lock().await;
-            if has_unused_checkpoint(&committed.value) {
-                let mut value = committed.value.clone();
-                value.revision += 1;
-                if let Err(event) = self
-                    .commit_manifest(&mut committed, value, OutputLocation::Cache)
-                    .await
-                {
-                    return event;
-                }
+            if needs_commit(&committed.value)
+                && let Err(event) = self.commit_retention(&mut committed).await
+            {
+                return event;
             }
         }
     }

@@ -115,6 +115,10 @@ pub(crate) struct Signals {
     frozen_through: Timestamp,
     /// A merge waits for a freeze at or above it.
     requested_freeze: Timestamp,
+    /// Of the last applied watermark.
+    pub applied_epoch: freshdex_wal::Epoch,
+    /// A restore waits for a restore point with the history up to here, which the replica has applied in this epoch.
+    requested_history: (freshdex_wal::Epoch, Timestamp),
     /// What the owner's last check of the logs has found that does not make the shard red.
     pub log_warning: Option<String>,
     /// The owner's next manifest names it.

@@ -54,7 +54,7 @@ pub(crate) struct ShardImage {
 }
 
 impl ShardImage {
-    /// `timestamp` is pinned, and the shard has flushed it unless `state` has retired its index.
+    /// `timestamp` is pinned, and the shard has stored it unless `state` has retired its index.
     pub(crate) async fn read_image(
         store: &Store,
         state: &ClusterState,
@@ -65,7 +65,7 @@ impl ShardImage {
         let index = state.retention.indexes.get(&key.index_id);
         let manifest = read_retained_manifest(store, index.ok_or_else(create_error)?, key).await?;
         if !state.indexes.contains_key(&key.index_id) {
-            timestamp = timestamp.min(manifest.table.get_flushed_timestamp());
+            timestamp = timestamp.min(manifest.get_stored_timestamp());
         }
         let point = (manifest.find_restore_point(timestamp)).ok_or_else(create_error)?;
         Ok(Self {

@@ -4,7 +4,9 @@
 //! [history](super::history) after that point.
 //!
 //! Invariant: the conditional PUT of the flush that passes a retained timestamp lists its point, and no later point
-//! takes that one's place. So a restore can choose its point from any manifest that has flushed the timestamp.
+//! takes that one's place. So a restore can choose its point from any manifest that has one for the timestamp.
+//!
+//! No shard can flush beside a red one. An owner then extends the history of its last point beyond its last flush.
 
 use std::ops::RangeInclusive;
 
@@ -38,7 +40,7 @@ fn get_retained_set(state: &ClusterState, key: ShardKey, manifest: &Manifest) ->
     let mut set = state.retention.get_retained_set(key.index_id);
     // The last flush of a closed or retired index stands for all later timestamps.
     if state.is_index_closed(key.index_id) || !state.indexes.contains_key(&key.index_id) {
-        let limit_timestamp = |other: Timestamp| other.min(manifest.table.get_flushed_timestamp());
+        let limit_timestamp = |other: Timestamp| other.min(manifest.get_stored_timestamp());
         set.start = set.start.map(limit_timestamp);
         set.pins = set.pins.into_iter().map(limit_timestamp).collect();
     }
@@ -64,6 +66,12 @@ fn select_points(points: &[RestorePoint], set: &RetainedSet) -> Vec<RestorePoint
 }
 
 impl Manifest {
+    /// Returns up to where the table or the history has the batches.
+    pub(crate) fn get_stored_timestamp(&self) -> Timestamp {
+        let history_end = self.restore_points.last().map(|point| point.history_end);
+        (self.table.get_flushed_timestamp()).max(history_end.unwrap_or(Timestamp::ZERO))
+    }
+
     /// Returns the restore points that `state` retains of this manifest of the shard `key`.
     pub(crate) fn list_retained_points(
         &self,
@@ -88,6 +96,32 @@ impl Manifest {
 }
 
 impl ReplicaStorage {
+    /// Makes the owner store its history up to `timestamp`, and returns whether it has.
+    pub(in crate::replica) fn request_history(&self, timestamp: Timestamp) -> bool {
+        let epoch = self.signals.lock().applied_epoch;
+        if self.is_readable(timestamp) {
+            let mut signals = self.signals.lock();
+            signals.requested_history = signals.requested_history.max((epoch, timestamp));
+            self.housekeeping.notify_waiters();
+        }
+        self.get_manifest().get_stored_timestamp() >= timestamp
+    }
+
+    /// Returns the requested end of the history, if `state` retains that and `manifest` lacks it.
+    pub(super) fn find_requested_history(
+        &self,
+        state: &ClusterState,
+        manifest: &Manifest,
+    ) -> Option<Timestamp> {
+        let (epoch, timestamp) = self.signals.lock().requested_history;
+        // The watermark of a replaced epoch can be above batches of the next one.
+        let is_missing = epoch == manifest.epoch
+            && timestamp > manifest.get_stored_timestamp()
+            && !manifest.is_terminal;
+        let window = state.retention.find_window(self.key.index_id);
+        (is_missing && window.is_some_and(|window| window.start <= timestamp)).then_some(timestamp)
+    }
+
     /// Sets the restore points of `next`, which is to replace `committed`, and stores the objects that they add.
     pub(super) async fn prepare_restore_points(
         &self,
@@ -98,21 +132,31 @@ impl ReplicaStorage {
     ) {
         let state = host.endpoint.state.load_full();
         let set = get_retained_set(&state, self.key, next);
-        let [start, end] = [committed, next].map(|other| other.table.get_flushed_timestamp());
+        let [start, flushed_end] =
+            [committed, next].map(|other| other.table.get_flushed_timestamp());
+        let is_final = state.is_index_closed(self.key.index_id)
+            || !state.indexes.contains_key(&self.key.index_id);
+        let requested_end = self.find_requested_history(&state, next);
+        let end = requested_end.unwrap_or(flushed_end);
         if start < end && set.start.is_some_and(|retained| retained <= end) {
             let store_point = async |manifest: &Manifest| RestorePoint {
                 checkpoint: manifest.store_checkpoint(store, self.key).await,
                 history_end: manifest.table.get_flushed_timestamp(),
             };
-            let mut last = match (next.restore_points).pop_if(|last| last.history_end == start) {
+            let mut last = match (next.restore_points).pop_if(|last| last.history_end >= start) {
                 Some(last) => last,
                 None => store_point(committed).await,
             };
             let limit = TransferLimit::for_background(&host.transfer_throttle);
             self.upload_history(host, start, end, &limit).await;
-            last.history_end = end;
+            // A point within an extended history would take the place of the last one.
+            // The collector of a retired index may have deleted the files of a late flush's table.
+            let may_add_point = end == flushed_end && end > last.history_end && !is_final;
+            last.history_end = last.history_end.max(end);
             next.restore_points.push(last);
-            if end.duration_since(last.checkpoint.flushed_timestamp) >= set.point_interval {
+            if may_add_point
+                && end.duration_since(last.checkpoint.flushed_timestamp) >= set.point_interval
+            {
                 let point = store_point(next).await;
                 next.restore_points.push(point);
             }

@@ -125,6 +125,12 @@ fn outage_before_a_clock_that_was_behind_has_no_later_write() {
     check_restores_across_terms(&[(5, -28), (0, 0)]);
 }
 
+/// Only the end of the preceding term, which no catalog has, contradicts the clock.
+#[test]
+fn clock_that_is_behind_by_less_than_a_term_adds_no_later_write() {
+    check_restores_across_terms(&[(0, -9), (0, 0)]);
+}
+
 #[test]
 fn outage_after_a_clock_that_was_ahead_has_all_earlier_writes() {
     check_restores_across_terms(&[(0, 45), (0, 0), (45, 0)]);
@@ -195,6 +201,51 @@ fn node_that_missed_an_election_adds_no_later_write() {
         let receipts = workload.read_receipts(&isolated, 0).await?;
         let name = operator.restore_time(restored_time).await?;
         operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
+/// Shard 0 has flushed the time, and no node can claim it. The seed chooses whether shard 1 is idle or has unflushed writes.
+#[test]
+fn red_shard_does_not_block_the_times_that_it_has_flushed() {
+    run_with_operator(6, async |seed, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        let gateway = cluster.choose_gateway().await;
+        ensure!(
+            workload.send_write(&gateway).await,
+            "the first write failed"
+        );
+        sleep(20 * SECOND).await;
+        operator.set_history_retention("1h").await?;
+        cluster.store.add_rule(24 * SECOND, |request| {
+            let is_flush =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::Manifest);
+            (is_flush && request.shard_id == Some(1)).then_some(StoreFault::Fail)
+        });
+        let shard_ids = &[0, 1][..1 + seed as usize % 2];
+        workload.send_write_to_shards(&gateway, shard_ids, 0).await;
+        sleep(2 * SECOND).await;
+        let restored_time = Instant::now();
+        sleep(2 * SECOND).await;
+        workload.send_write_to_shards(&gateway, shard_ids, 0).await;
+        let receipts = workload.read_receipts(&gateway, 0).await?;
+        sleep(15 * SECOND).await;
+        cluster.kill_all_nodes();
+        cluster.store.add_rule(70 * SECOND, |request| {
+            let is_claim =
+                (request.method, request.object_kind) == (Method::Put, ObjectKind::Manifest);
+            (is_claim && request.shard_id == Some(0)).then_some(StoreFault::Fail)
+        });
+        (0..3).for_each(|machine| cluster.start_node(machine));
+        sleep(20 * SECOND).await;
+        let name = operator.restore_time(restored_time).await?;
+
+        sleep(50 * SECOND).await;
+        operator.check_copy(&name).await?;
+        // A flush has passed the extended history by now.
+        operator.change_index(&operator.get_original_name()).await?;
+        operator.restore_time(restored_time + 4 * SECOND).await?;
+        operator.check_all_copies().await?;
         workload.check_with_receipts(&receipts)
     });
 }
