@@ -116,6 +116,13 @@ async fn read_first_page(request: &mut Request<'_>) -> Result<Response, ApiError
     Ok(response)
 }
 
+/// Confirms the node's catalog, in which the index of a context may have ended while the node was cut off. It precedes the
+/// call to the context's node, which a client's timeout cannot cancel.
+async fn confirm_catalog(request: &Request<'_>) -> Result<(), ApiError> {
+    let confirmation = request.api.service.get_templates();
+    request.run_until_abandoned(confirmation).await.map(drop)
+}
+
 pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let [id, keep_alive] = read_members(request, ["scroll_id", "scroll"])?;
     let id = id.ok_or_else(|| ApiError::failed_validation("[scroll_id] is missing"))?;
@@ -125,6 +132,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
         is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
     };
+    confirm_catalog(request).await?;
     if !id.is_first() {
         let call = Call::ReadScroll(page_request);
         let read = call_process(request.api, id.context_id.process_id, call);
@@ -336,6 +344,7 @@ pub async fn search_point_in_time(request: &mut Request<'_>) -> Result<Response,
         url_query: request.parameters.format_query(),
         body: request.body.clone(),
     };
+    confirm_catalog(request).await?;
     call_process(request.api, id.process_id, call).await
 }
 

@@ -38,8 +38,7 @@ pub(super) async fn search_point_in_time(
     let point = api
         .contexts
         .points_in_time
-        .use_context(&*api.service, id, extend_keep_alive)
-        .await?;
+        .use_context(id, extend_keep_alive)?;
     let parameters = Parameters::parse_query(url_query, Endpoint::Search, "/_search")?;
     let overrides = SearchOverrides {
         statistics: None,

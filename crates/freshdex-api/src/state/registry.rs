@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use freshdex_core::Result;
 use freshdex_core::pinned_index::PinnedIndex;
-use freshdex_core::service::Service;
 use parking_lot::Mutex;
 
 use crate::index_permission::IndexPermission;
@@ -54,19 +53,7 @@ impl<T> Registry<T> {
     }
 
     /// Restarts the expiry of a context, with the duration that `choose_keep_alive` returns for the current one.
-    pub async fn use_context(
-        &self,
-        service: &dyn Service,
-        id: ContextId,
-        choose_keep_alive: impl FnOnce(Duration) -> Duration,
-    ) -> Result<Arc<T>> {
-        let _context = self.renew_context(id, choose_keep_alive)?;
-        // This confirms the node's catalog, in which the index may have ended while the node was cut off.
-        service.get_templates().await?;
-        self.renew_context(id, |keep_alive| keep_alive)
-    }
-
-    fn renew_context(
+    pub fn use_context(
         &self,
         id: ContextId,
         choose_keep_alive: impl FnOnce(Duration) -> Duration,

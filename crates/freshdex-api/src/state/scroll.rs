@@ -269,8 +269,7 @@ pub(super) async fn read_scroll_page(
     let context = api
         .contexts
         .scrolls
-        .use_context(&*api.service, request.id.context_id, replace_keep_alive)
-        .await?;
+        .use_context(request.id.context_id, replace_keep_alive)?;
     let mut context = context.lock().await;
     match origin {
         Some(origin) => context.move_once(request.id, origin)?,
