@@ -101,14 +101,13 @@ struct Guard<'a> {
     /// Counts the instructions so far that can change a collection.
     mutation_count: usize,
     may_create_nan: bool,
+    /// Whether an instruction so far can have put a value of `params` into another collection.
+    stores_params: bool,
 }
 
 pub(crate) fn check_code(code: &[u8]) -> GuardResult<()> {
     let instructions = Vec::from_iter(list_instructions(code));
-    if (instructions.iter()).any(|&(instruction, _)| is_subnormal(instruction)) {
-        return Err("a script with a subnormal number");
-    }
-    // Only a `Builtin` creates another value that depends on the version.
+    // Only a `Builtin` creates a value that depends on the version.
     if !(instructions.iter()).any(|(instruction, _)| matches!(instruction, Instruction::Invoke(..)))
     {
         return Ok(());
@@ -133,16 +132,9 @@ pub(crate) fn check_code(code: &[u8]) -> GuardResult<()> {
         plain_load_offsets: [0; 256],
         iterations: Vec::new(),
         mutation_count: 0,
+        stores_params: false,
     };
     guard.check_body(0..instruction_count, Vec::new())
-}
-
-fn is_subnormal(instruction: Instruction<'_>) -> bool {
-    match instruction {
-        Instruction::Float(float) => float.is_subnormal(),
-        Instruction::Double(double) => double.is_subnormal(),
-        _ => false,
-    }
 }
 
 /// JSON has no NaN. This ignores one that follows from an overflow to infinity.
@@ -392,7 +384,7 @@ impl Guard<'_> {
         self.mutation_count += 1;
         for (index, iteration) in self.iterations.iter().enumerate() {
             let is_other_collection = match (iteration.root, root) {
-                // A member can be a value of `params` that the script has stored.
+                (Root::Params, Root::Member) => !self.stores_params,
                 (Root::Params | Root::Member, Root::Source) => true,
                 (_, Root::Element(element_index)) => element_index == index,
                 _ => false,
@@ -446,6 +438,8 @@ impl Guard<'_> {
             }
             _ => {}
         }
+        self.stores_params |=
+            instruction.may_mutate() && arguments.last() == Some(&Plain(Root::Params));
         Ok(match (instruction, receiver) {
             (Int(_), _) => Plain(Root::Literal(Type::Int)),
             (Long(_), _) => Plain(Root::Literal(Type::Long)),

@@ -432,17 +432,10 @@ fn upgrade_accepts_ordinary_scripts() {
 
 #[test]
 fn extreme_values_have_the_text_of_java() {
+    let text = "$.r = [Double.MIN_VALUE, Float.MIN_VALUE, 2.5E-320].join(' ')";
+    assert_eq!(compute_result(text, V5), "4.9E-324 1.4E-45 2.5E-320");
+    assert_eq!(compute_result(text, V4), "5.0E-324 1.0E-45 2.5E-320");
     check_cases(&[
-        (
-            "$.r = '' + Double.MIN_VALUE",
-            json!("4.9E-324"),
-            json!("5.0E-324"),
-        ),
-        (
-            "$.r = [Float.MIN_VALUE, 2.5E-320].join(' ')",
-            json!("1.4E-45 2.5E-320"),
-            json!("1.0E-45 2.5E-320"),
-        ),
         ("$.r = 'a🔥'.replace('', '-').length()", json!(7), json!(6)),
         ("$.r = 'a🔥'.replace('', '')", json!("a🔥"), json!("a🔥")),
     ]);
