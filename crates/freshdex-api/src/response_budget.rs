@@ -29,7 +29,7 @@ impl ResponseBudget {
     }
 
     pub fn check_limits(&self) -> Result<()> {
-        self.meter.check_heap()?;
+        self.meter.check_heap(0)?;
         let is_cancelled = self.caller.as_ref().map(Weak::strong_count) == Some(0);
         if is_cancelled || Instant::now() >= self.deadline {
             return Err(create_deadline_error());

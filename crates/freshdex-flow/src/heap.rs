@@ -3,6 +3,8 @@
 //! Only a process whose allocator calls [`record_heap_change`] and that sets a limit refuses anything.
 
 use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use freshdex_core::{Error, Result};
@@ -63,6 +65,13 @@ fn check_free_bytes(used_bytes: i64, allocated_bytes: i64, limit_bytes: i64) -> 
     })
 }
 
+/// Fails unless a shared buffer of `size_bytes`, which earlier requests may have filled, can double.
+pub fn check_doubling(size_bytes: usize) -> Result<()> {
+    let [allocated_bytes, limit_bytes] =
+        [&ALLOCATED_BYTES, &LIMIT_BYTES].map(|bytes| bytes.load(Relaxed));
+    check_free_bytes(size_bytes as i64, allocated_bytes, limit_bytes)
+}
+
 /// The bytes that the thread which has started the meter has allocated since, minus those that it has freed.
 pub struct AllocationMeter {
     start_bytes: Cell<i64>,
@@ -88,12 +97,35 @@ impl AllocationMeter {
         REPORTED_BYTES.get().wrapping_sub(self.start_bytes.get())
     }
 
+    /// `granted_bytes` of the allocations have a credit, so they are never refused.
     #[inline]
-    pub fn check_heap(&self) -> Result<()> {
+    pub fn check_heap(&self, granted_bytes: u64) -> Result<()> {
         let [allocated_bytes, limit_bytes] =
             [&ALLOCATED_BYTES, &LIMIT_BYTES].map(|bytes| bytes.load(Relaxed));
-        check_free_bytes(self.get_used_bytes(), allocated_bytes, limit_bytes)
+        check_free_bytes(
+            self.get_used_bytes() - granted_bytes as i64,
+            allocated_bytes,
+            limit_bytes,
+        )
     }
+}
+
+/// Runs `work`, and stops it between two polls as [`AllocationMeter::check_heap`] would. It may change its thread.
+pub async fn run_metered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let (mut work, mut used_bytes) = (pin!(work), 0);
+    poll_fn(|context| {
+        let meter = AllocationMeter {
+            start_bytes: REPORTED_BYTES.get().wrapping_sub(used_bytes).into(),
+        };
+        let poll = work.as_mut().poll(context);
+        if poll.is_pending() {
+            meter.check_heap(0)?;
+        }
+        // It also frees what other threads have allocated for it.
+        used_bytes = meter.get_used_bytes().max(0);
+        poll
+    })
+    .await
 }
 
 #[cfg(test)]
@@ -118,6 +150,14 @@ mod tests {
                 "{used_mib} MiB"
             );
         }
+    }
+
+    #[test]
+    fn full_heap_refuses_no_granted_bytes() {
+        set_heap_limit(0);
+        let meter = AllocationMeter::start_meter();
+        record_heap_change(60 << 20);
+        assert!(meter.check_heap(0).is_err() && meter.check_heap(55 << 20).is_ok());
     }
 
     #[test]

@@ -12,7 +12,8 @@ mod quota;
 
 pub use credits::{Credit, CreditLimits, CreditPool};
 pub use heap::{
-    AllocationMeter, count_allocated_bytes, has_spare_heap, record_heap_change, set_heap_limit,
+    AllocationMeter, check_doubling, count_allocated_bytes, has_spare_heap, record_heap_change,
+    run_metered, set_heap_limit,
 };
 pub use queue::QueueController;
 pub use quota::{MemoryQuota, QUOTA_STEP_BYTES};

@@ -11,6 +11,7 @@ use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Schema};
+use freshdex_flow::run_metered;
 
 use super::{Api, ResponsePlan, build_response};
 use crate::budget::SourceQuota;
@@ -97,7 +98,7 @@ pub async fn execute_search<'a>(
             Some(pinned) => pinned.search(request),
             None => api.service.search(index, request),
         };
-        match search_with_timeout(execution, search.timeout).await {
+        match search_with_timeout(run_metered(execution), search.timeout).await {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => quota.raise_limit()?,
             result => break result?,
         }

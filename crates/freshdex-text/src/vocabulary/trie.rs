@@ -76,6 +76,15 @@ impl Trie {
         size_of_val(&self.edges[..]) + self.text.len()
     }
 
+    /// Returns the size of the buffers that a batch of insertions may double.
+    pub fn measure_full_buffers(&self) -> usize {
+        fn measure_buffer<T>(buffer: &Vec<T>) -> usize {
+            let is_full = buffer.len() > buffer.capacity() - buffer.capacity() / 16;
+            usize::from(is_full) * buffer.capacity() * size_of::<T>()
+        }
+        measure_buffer(&self.edges) + measure_buffer(&self.text)
+    }
+
     /// Has no effect if the trie has `term`. Returns `None` if `term` exceeds 64 KiB or the trie its 32-bit offsets.
     pub fn insert_term(&mut self, term: &[u8]) -> Option<()> {
         let mut parent_index = 0;

@@ -148,16 +148,16 @@ impl PinnedRead {
         control: &QueryControl<'_>,
         work: impl FnOnce(&Budget<'_>) -> T,
     ) -> T {
+        let thread_bytes = Cell::new(0);
         let meter = AllocationMeter::start_meter();
         let is_exceeded = || {
-            if let Err(error) = meter.check_heap() {
+            if let Err(error) = meter.check_heap(thread_bytes.get()) {
                 self.memory.lock().heap_result = Err(error);
                 return true;
             }
             control.is_slice_over()
                 && !meter.exclude_allocations(|| suspend_verification(|| control.yield_slot()))
         };
-        let thread_bytes = Cell::new(0);
         let reserve_memory = |size_bytes| {
             let mut memory = self.memory.lock();
             let total_bytes = memory.size_bytes - thread_bytes.get() + size_bytes;

@@ -69,8 +69,9 @@ impl Operation for Series {
         &self,
         parent: BucketParent<'_>,
         buckets: &mut Vec<Bucket>,
-        _: &mut JsonBuffer,
+        output: &mut JsonBuffer,
     ) -> Result<()> {
+        output.check_budget()?;
         let read_number = |bucket| self.gap_policy.read_number(&self.path, parent, bucket);
         let numbers = Vec::from_iter(buckets.iter().map(read_number));
         let subtract_earlier =
