@@ -10,9 +10,18 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 
 - [An added node did not end the refusals of full caches](0.4.0/added-node-does-not-relieve-full-caches.md)
 - [A limited key could enumerate other index names](0.4.0/alias-exclusion-reveals-index-names.md)
-- [Cancelling the rebuild that had filled a cache freed nothing](0.4.0/cancelled-rebuild-keeps-cache-full.md)
+- [An alias's filter adds `inner_hits` and highlights](0.4.0/alias-filter-adds-inner-hits.md)
+- [Each `knn` clause copied the aliases' filters, outside all budgets](0.4.0/alias-filter-copies-oom.md)
+- [Removing an index's aliases by a wildcard fails while an unrelated index is red](0.4.0/alias-wildcard-waits-for-unrelated-index.md)
+- [Voters with stopped clocks confirmed stale reads](0.4.0/all-voters-stale-read.md)
+- [One bulk's analysis delayed other clients' requests](0.4.0/analysis-delays-other-requests.md)
+- [A node refused Azure's connection string for a SAS](0.4.0/azure_sas_connection_string.md)
+- [A query on a `boolean` ranks differently from OpenSearch](0.4.0/boolean-term-scores-one.md)
+- [Cancelling the rebuild that had filled a cache freed nothing (open)](0.4.0/cancelled-rebuild-keeps-cache-full.md)
 - [Case-insensitive ranges blocked the workers of large requests](0.4.0/case-folded-patterns-block-workers.md)
 - [With a history, each new field rewrote 17 definitions](0.4.0/catalog-grows-with-history.md)
+- [A dynamic template for every field refuses objects](0.4.0/catch-all-template-refuses-objects.md)
+- [A change by query deleted rows for a value that OpenSearch refuses or reads as a year](0.4.0/change-by-query-accepts-ambiguous-values.md)
 - [A deletion of recent rows deleted a row of 1970](0.4.0/change-by-query-takes-1970-for-year.md)
 - [A child patch aborted every node](0.4.0/child-patch-during-rebuild-crashes-nodes.md)
 - [A script lost its patch of a child](0.4.0/child-patch-lost-with-copy-to.md)
@@ -23,105 +32,180 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A write that a closed index refused still changed the mapping](0.4.0/closed-index-write-adds-fields.md)
 - [Compiled patterns and synonyms counted toward no limit](0.4.0/compiled-analyzers-oom.md)
 - [Acknowledged completions exhausted the memory at every start](0.4.0/completion-contexts-crash-loop.md)
+- [A completion ignores the position of a leading stop word](0.4.0/completion-drops-leading-gap.md)
 - [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
+- [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
+- [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
+- [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
 - [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
-- [A delete by query on a full cache blocked its own deletes (open)](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
+- [A delete by query on a full cache blocked its own deletes](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
+- [Deleting an index with a history did not cancel its restore](0.4.0/deleted-index-keeps-restoring.md)
 - [A retained deleted index stopped the collection of later ones](0.4.0/deleted-index-never-collected.md)
+- [Deleting a running snapshot left its files in the repository](0.4.0/deleted-snapshot-leaves-files.md)
+- [A deleted snapshot returned, or succeeded without its files](0.4.0/deleted-snapshot-returns.md)
 - [An index that was deleted right after getting a history was lost](0.4.0/deletion-discards-new-history.md)
 - [An index that was deleted during a split could not be restored to a later time](0.4.0/deletion-during-split-refuses-restore.md)
-- [Health omitted a flush or merge whose upload kept failing (open)](0.4.0/denied-upload-keeps-health-green.md)
+- [Health omitted a flush or merge whose upload kept failing](0.4.0/denied-upload-keeps-health-green.md)
+- [DFS misjudges whether nested text is scored](0.4.0/dfs-misjudges-nested-text.md)
+- [`dfs_query_then_fetch` scores expanded words with each shard's statistics](0.4.0/dfs-uses-shard-statistics.md)
 - [At cluster version 3, scripts with dotted keys deleted rows](0.4.0/dotted-default-deletes-row-during-upgrade.md)
 - [The shown `earliest_time` was often outside the history](0.4.0/earliest-time-expires.md)
+- [A real time in the first seconds of 1970 refused searches with a year number (open in part)](0.4.0/early-date-refuses-searches.md)
+- [Thousands of indexes cause repeated elections on a starved CPU (open)](0.4.0/elections-with-starved-cpu.md)
+- [A wrongly empty listing deleted a history, or all snapshots of a repository](0.4.0/empty-listings.md)
 - [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
 - [`exists` ignored a stored child, so a deletion removed its row](0.4.0/exists-ignores-stored-child.md)
 - [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
 - [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
+- [An export's column of a `nested` field had only the first child](0.4.0/export-keeps-first-nested-child.md)
+- [An ordinary facet got 429 on an idle node](0.4.0/facet-refusal.md)
 - [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
 - [A failed rebuild kept a deleted row's key and value](0.4.0/failed-rebuild-keeps-deleted-value.md)
 - [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
 - [A rebuild changed the spelling of dotted keys](0.4.0/failed-rebuild-rewrites-dotted-keys.md)
 - [After one search had failed, later sorted searches omitted rows](0.4.0/failed-search-poisons-match-cache.md)
-- [Deleting a failed snapshot deletes another cluster's successful one (open)](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
+- [Deleting a failed snapshot deleted another cluster's snapshot of that name](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
+- [A fold during a rebuild into `date` rewrote a year in `_source`](0.4.0/fold-during-rebuild-alters-year.md)
 - [A fold during a rebuild dropped rows from the sort index](0.4.0/fold-during-rebuild-drops-sort-index-entry.md)
-- [Ordinary calls of three supported frameworks get 400 (open)](0.4.0/frameworks-get-400.md)
+- [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
 - [A cache that filled after a rebuild's switch stayed full](0.4.0/full-cache-blocks-second-rebuild-pass.md)
+- [With a standby, an oversized bulk made the owner change every 3 s, and deletes got 429](0.4.0/full-caches-swap-owner-and-refuse-deletes.md)
+- [A fuzzy search of a keyword leaves the exact match off the first page](0.4.0/fuzzy-keyword-omits-exact-match.md)
+- [A fuzzy search gets 429 on a node at 60% of its memory (open)](0.4.0/fuzzy-refusal.md)
+- [Searches exhaust a node's memory between their reads of shards (open in part)](0.4.0/gateway-memory.md)
 - [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
 - [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
 - [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
-- [An import makes an empty cell match `false` (open)](0.4.0/import-indexes-blank-as-false.md)
-- [An interrupted import reverts the rows of its rerun (open)](0.4.0/import-rerun-reverted-after-partition.md)
-- [An import rounds lists of amounts to 7 digits (open)](0.4.0/import-rounds-decimal-lists.md)
-- [`--max-errors` skips valid rows that the cluster refuses (open)](0.4.0/import-skips-blocked-rows.md)
-- [One bulk that exceeded the free space stopped all writes and deletes (open)](0.4.0/large-bulk-exceeds-cache-forever.md)
-- [The last key of the key file cannot be revoked (open)](0.4.0/last-removed-key-stays-valid.md)
+- [With one red shard, an idle shard made the whole history unrestorable](0.4.0/idle-shard-blocks-restore.md)
+- [An export with an `index.mapping.*` setting did not restore](0.4.0/import-ignores-mapping-settings.md)
+- [An import made a blank cell match `false`](0.4.0/import-indexes-blank-as-false.md)
+- [An interrupted import reverted the rows of its rerun](0.4.0/import-rerun-reverted-after-partition.md)
+- [An import rounded lists of amounts to 7 digits](0.4.0/import-rounds-decimal-lists.md)
+- [`--max-errors` skipped valid rows that the cluster refused](0.4.0/import-skips-blocked-rows.md)
+- [`match` of several words misses rows under a second-level `include_in_parent`](0.4.0/included-text-misses-words.md)
+- [A phrase prefix misses rows despite `index_prefixes`](0.4.0/index-prefixes-ignored.md)
+- [`inner_hits` exhausted a node's memory](0.4.0/inner-hits-oom.md)
+- [An isolated node kept serving a point in time of a deleted index](0.4.0/isolated-node-serves-deleted-point-in-time.md)
+- [One bulk that exceeded the free space stopped all writes and deletes](0.4.0/large-bulk-exceeds-cache-forever.md)
+- [The last key of the key file could not be revoked](0.4.0/last-removed-key-stays-valid.md)
+- [Three cases of late segments that need an operator (open)](0.4.0/late-segments-need-an-operator.md)
+- [A lenient change by query refused a barcode beside an `integer` field](0.4.0/lenient-change-refused.md)
+- [A lost link and its marker dropped segments that the shared log still had](0.4.0/lost-link-drops-shared-segments.md)
+- [A snapshot whose repository was gone could not be deleted](0.4.0/lost-repository-pins-forever.md)
+- [A table file that was lost in a split stopped the writes of all shards](0.4.0/lost-table-blocks-split.md)
 - [A map entry that is its own value aborted every node](0.4.0/map-entry-cycle-aborts-nodes.md)
 - [An old dotted key hid a row's children](0.4.0/nested-children-hidden-by-old-dotted-key.md)
 - [A document cost its children times all mapped nested fields](0.4.0/nested-fields-block-apply.md)
+- [`matched_queries` names a clause that only an excluded child matches](0.4.0/nested-name-reports-other-child.md)
 - [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
 - [Deleting a snapshot erased a repository below `snapshots/`](0.4.0/nested_repository_deleted.md)
+- [A completed rebuild gets 504 if another one starts within 100 ms (open)](0.4.0/next-rebuild-hides-outcome.md)
 - [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
-- [An overloaded shard left other clients' bulks incomplete (open)](0.4.0/overloaded-shard-tears-bulk.md)
+- [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows (open)](0.4.0/old-index-misses-copied-address.md)
+- [An index of 0.1.0 with `index_phrases` refuses write blocks, analyzers and rebuilds](0.4.0/old-index-refuses-settings.md)
+- [An overloaded shard applied bulks in part](0.4.0/overloaded-shard-tears-bulk.md)
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
+- [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
 - [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
+- [pgsync lost the changes made during a write block](0.4.0/pgsync-loses-changes-during-write-block.md)
 - [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
+- [The phrase suggester's correction depends on the order of writes](0.4.0/phrase-suggester-samples-rows.md)
+- [The results of `percentiles_bucket` and `max_bucket` exhausted a node's memory](0.4.0/pipeline-results-oom.md)
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
-- [A lost object of a pool lost acknowledged writes silently (open)](0.4.0/pools-lose-writes.md)
+- [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
+- [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
+- [A purge kept a replaced value after a cancelled rebuild](0.4.0/purge-keeps-retired-value.md)
+- [A purge keeps a replaced value if another rebuild follows a cancelled one (open)](0.4.0/purge-skips-retired-value.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
+- [opensearch-py's `Document.init()` fails at the second start](0.4.0/python-document-init-fails-on-restart.md)
+- [`query_string` reads `>5 north` and `The*` differently](0.4.0/query-string-differs-from-lucene.md)
+- [During an upgrade, a node without the store refuses every read and stays ready (open)](0.4.0/ready-node-refuses-reads-during-upgrade.md)
 - [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
 - [A rebuild into n-grams exhausted a node with many shards](0.4.0/rebuild-into-ngrams-crash-loop.md)
+- [The repair of year numbers skipped a rebuilt `date` field](0.4.0/rebuild-keeps-year-millis.md)
 - [The end of a rebuild reverted settings that had changed meanwhile](0.4.0/rebuild-lifts-later-write-block.md)
 - [The end of a rebuild reverted a later change of the mapping](0.4.0/rebuild-reverts-later-mapping.md)
-- [A rebuild reverted a parameter that its changed field only repeated (open)](0.4.0/rebuild-reverts-repeated-parameter.md)
+- [A rebuild reverted a parameter that its changed field only repeated](0.4.0/rebuild-reverts-repeated-parameter.md)
+- [A completed rebuild left out a field that was added during its first pass](0.4.0/rebuild-skips-field-added-meanwhile.md)
+- [Each rebuild kept its synonyms in memory for good](0.4.0/rebuilds-grow-definition-oom.md)
 - [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
 - [`_reindex` with `op_type: create` deleted an existing row](0.4.0/reindex-create-deletes-existing-row.md)
 - [`_reindex` into n-grams failed on its own batch size](0.4.0/reindex-exceeds-bulk-analysis-limit.md)
 - [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
 - [A replaced coordinator confirmed a segment in the place of a lost seal](0.4.0/rejected-coordinator-loses-write.md)
+- [A node kept a token that the store rejected](0.4.0/rejected_token_not_renewed.md)
 - [A repeated change of an alias did not wait for its former write index](0.4.0/repeated-alias-change-skips-barrier.md)
+- [A cluster with another list of endpoints deleted objects of a shared repository](0.4.0/repository-endpoints.md)
 - [A backup went into the cluster's own bucket](0.4.0/repository_ignores_bucket.md)
+- [`knn` in `rescore` ignores the alias's filter](0.4.0/rescore-knn-ignores-alias-filter.md)
 - [A wall clock that had been behind made a restore include later writes](0.4.0/restore-after-clock-correction.md)
 - [A restore to a time returned an earlier index of that name](0.4.0/restore-gets-earlier-index.md)
 - [A restore to a time got a later mapping and later settings](0.4.0/restore-gets-later-definition.md)
 - [A restore to a time had a later write of a node that had missed an election](0.4.0/restore-has-write-of-isolated-node.md)
-- [A restore to a time exceeds the node's memory (open)](0.4.0/restore-replay-exceeds-memory.md)
-- [A restore to a time fills the cache (open)](0.4.0/restore-replay-fills-cache.md)
+- [Restoring 500 small indexes put the node into a crash loop](0.4.0/restore-of-many-indexes-oom.md)
+- [A restore and the deletion of its snapshot both succeeded](0.4.0/restore-races-snapshot-deletion.md)
+- [A restore to a time ignored the node's memory](0.4.0/restore-replay-exceeds-memory.md)
+- [A restore to a time filled the cache](0.4.0/restore-replay-fills-cache.md)
 - [A restore succeeded with a shard that could not open](0.4.0/restore-succeeds-without-shard.md)
-- [A restore to a time inside the shown history stays red (open)](0.4.0/restore-to-earliest-time-stays-red.md)
+- [A restore to the start of a history stayed red for an index from a cluster whose clock was ahead](0.4.0/restore-to-earliest-time-stays-red.md)
+- [A restore to a time in an outage has later writes if the next coordinator's clock was far behind](0.4.0/restore-to-outage-has-writes-of-slow-clock.md)
+- [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
+- [A restore to a time in an outage omits writes if a clock that was ahead had shown that time](0.4.0/restore-to-outage-uses-fast-clock.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
+- [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
 - [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)
+- [Scripts stored other values than Painless for subnormal numbers and surrogate halves](0.4.0/script-extreme-values-differ.md)
 - [A script filter of `function_score` lost the best hits](0.4.0/script-filter-drops-best-hits.md)
 - [Supported script methods returned other values than Painless](0.4.0/script-library-differs-from-painless.md)
 - [A removed map entry lost its value](0.4.0/script-map-entry-loses-value.md)
 - [Capitalizing a title destroyed a leading emoji](0.4.0/script-replaces-surrogate-half.md)
 - [`search_after` skipped rows if the sort field's type differed](0.4.0/search-after-mixed-types.md)
 - [Concurrent bulks into `search_as_you_type` exhausted the memory](0.4.0/search-as-you-type-load-oom.md)
+- [Leads about searches](0.4.0/search-leads.md)
+- [The scripts of one search exhausted a node's memory](0.4.0/search-script-memory-oom.md)
+- [Health stayed green beside a segment that had returned just after the seal](0.4.0/segment-returns-within-five-seconds.md)
+- [The response of `GET /_settings` counted toward no budget](0.4.0/settings-response-oom.md)
+- [A search of many indexes ignored its timeout](0.4.0/several-indexes-ignore-deadline.md)
+- [A search of many indexes kept one parsed request per index](0.4.0/several-indexes-oom.md)
 - [A bulk of large n-gram documents exhausted a node with many shards](0.4.0/sharded-ngram-bulk-crash-loop.md)
 - [A guarded script failed on a row that does not match](0.4.0/shared-facet-script-loses-guard.md)
+- [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
+- [Seven small wrong answers](0.4.0/small-wrong-answers.md)
 - [A snapshot could not be deleted right after its restore](0.4.0/snapshot-deletion-refused-after-restore.md)
+- [Two brief errors that were two minutes apart failed a long snapshot](0.4.0/snapshot-failure-timer.md)
 - [A snapshot succeeded with a file that the repository had lost](0.4.0/snapshot-reuses-lost-file.md)
+- [A snapshot was repeated while rebuilds started and ended](0.4.0/snapshot-waits-for-rebuilds.md)
+- [The deletion of a snapshot never returned if the repository denied deletions](0.4.0/snapshot_deletion_hangs.md)
+- [A snapshot never ended if its repository denied PUTs](0.4.0/snapshot_denied_put_hangs.md)
 - [A chunk that started like an HTML tag was unreadable on SeaweedFS](0.4.0/sniffed_content_type.md)
-- [With a limit per key, a split with a merge backlog refuses writes for over 10 s (open)](0.4.0/split-refuses-writes-with-key-limit.md)
+- [Two sorts over several indexes get 400](0.4.0/sorts-over-several-indexes-get-400.md)
+- [With a limit per key, a split with a merge backlog refused writes for over 10 s](0.4.0/split-refuses-writes-with-key-limit.md)
+- [A scroll skipped a page after a store stall](0.4.0/stalled-scroll-skips-page.md)
 - [A standby needed twice its shard's space, and never recovered](0.4.0/standby-cannot-adopt-merge.md)
+- [An owner that starved while it installed a manifest kept its shard](0.4.0/starved-installation-keeps-owner.md)
+- [Four faults of the status page](0.4.0/status-page-misleads.md)
+- [A template silently drops `norms: false`](0.4.0/template-drops-norms.md)
 - [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
 - [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
 - [A limited key was refused its own index and alias](0.4.0/tenant-key-refused-own-index.md)
+- [`top_hits` ignores `rescore`](0.4.0/top-hits-ignores-rescore.md)
+- [The tries of fuzzy words and the codes of filtered `knn` counted toward no limit](0.4.0/tries-and-codes-count-toward-no-limit.md)
+- [Which events no node can prevent](0.4.0/unpreventable-events.md)
+- [`_update_by_query` cannot replace a `geo_point` or `completion` object](0.4.0/update-by-query-refuses-point-object.md)
+- [During an upgrade, four kinds of scripts stored another value than Painless](0.4.0/upgrade-guard-accepts-differing-scripts.md)
 - [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
+- [During an upgrade, a script that copies a map of `params` got 400](0.4.0/upgrade-guard-refusal.md)
+- [After the upgrade, a search for a year as a number missed the rows that 0.3.0 found](0.4.0/upgrade-hides-year-number-rows.md)
+- [After an upgrade from cluster version 2, untouched rows start to match](0.4.0/upgrade-repair-changes-matches.md)
 - [Wildcards selected closed indexes](0.4.0/wildcard-changes-closed-indexes.md)
 - [Writes committed after a change of the definition had returned](0.4.0/write-commits-after-block-returns.md)
 - [A year as a JSON number deleted the wrong rows](0.4.0/year-number-deletes-all-rows.md)
 - [A bound in the first hour of 1970 deleted rows with a year number](0.4.0/year-rows-deleted-with-epoch-bound.md)
-- [Removing an index's aliases by a wildcard fails while an unrelated index is red](0.4.0/alias-wildcard-waits-for-unrelated-index.md)
-- [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
-- [During an upgrade, four kinds of scripts still store another value than Painless (open)](0.4.0/upgrade-guard-accepts-differing-scripts.md)
-- [After the upgrade, a search for a year as a number misses the rows that 0.3.0 found (open)](0.4.0/upgrade-hides-year-number-rows.md)
-- [With a standby, an oversized bulk makes the owner change every 3 s, and deletes get 429 (open)](0.4.0/full-caches-swap-owner-and-refuse-deletes.md)
-- [A restore to a time in an outage has later writes if the next coordinator's clock was far behind (open)](0.4.0/restore-to-outage-has-writes-of-slow-clock.md)
-- [A restore to a time in an outage omits writes if a clock that was ahead had shown that time (open)](0.4.0/restore-to-outage-uses-fast-clock.md)
 
 ## Lost or altered data
 
@@ -246,10 +330,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A shard stayed red after MinIO had overwritten a seal](new-aborted-put-overwrites-seal.md)
 - [A running owner kept its part of a batch that two logs had lost](new-accepted-loss-tears-batch.md)
 - [After any added field, the next patch of each large row rewrote all of it](new-added-field-rewrites-large-rows.md)
-- [A coordinator that is paused together with all its voters answers stale reads (open)](new-all-voters-stale-read.md)
+- [A coordinator that is paused together with all its voters answers stale reads](new-all-voters-stale-read.md)
 - [A flipped row id in a file of vectors made a change by query delete another row](new-altered-vector-row-id.md)
 - [After an upgrade, a returned segment at a split parent's seal marker is deleted](new-ancestor-end-overrides-marker.md)
-- [The first takeover after an upgrade lists each ancestor's log while writes wait (open)](new-ancestor-lists-delay-takeover.md)
+- [The first takeover after an upgrade lists each ancestor's log while writes wait](new-ancestor-lists-delay-takeover.md)
 - [Balancing moved a shard back and forth twice a second, and writes failed](new-balancing-reopens-standby.md)
 - [Balancing left shards on a node that could not write to their index](new-balancing-to-unwritable-node.md)
 - [On a single node, a bulk waited for one store GET per alias](new-bulk-confirms-each-alias.md)
@@ -360,7 +444,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
 - [A script gets 400 if it stores a merged map in a mapped object and a new one](new-merged-map-in-new-object-refused.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
-- [A brief absence of a manifest and one WAL segment needs an operator (open)](new-missing-manifest-and-segment-need-repair.md)
+- [A brief absence of a manifest and one WAL segment needs an operator](new-missing-manifest-and-segment-need-repair.md)
 - [A script with both spellings of a field lost an assignment](new-mixed-spellings-drop-assignment.md)
 - [`_msearch` dropped the search `{}` after a blank header](new-msearch-blank-header.md)
 - [An `_msearch` on a small node refused its own searches](new-msearch-refuses-itself.md)
