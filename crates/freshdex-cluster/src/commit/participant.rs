@@ -21,7 +21,7 @@ use super::history::History;
 use super::log_bounds::LogBounds;
 use super::record::{LogRecord, ReplayedLog, ReplayedPrepare};
 use super::resolution::{ORPHAN_TIMEOUT, ResolutionTimer, estimate_transfer_duration};
-use super::steady_clock::SteadyClock;
+use super::steady_clock::{SteadyClock, get_running_time};
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet, find_collector};
 use super::{
@@ -161,6 +161,7 @@ impl ShardParticipant {
         } in replayed.prepares
         {
             participant.observe_steady_time(context, steady_time.unwrap_or(prepare_timestamp));
+            participant.delay_expiry(context, prepare_timestamp, &batch.payload);
             let prepare = participant.insert_prepare(prepare_timestamp, position, batch, None);
             prepare.steady_time = steady_time;
             prepare
@@ -208,12 +209,26 @@ impl ShardParticipant {
     }
 
     pub(crate) fn read_steady_time(&self, context: &Context) -> Timestamp {
-        self.steady_clock.read_time(context)
+        self.steady_clock.read_time(get_running_time(context))
+    }
+
+    /// Keeps the deletes in `payload` from expiring within `gc_deletes` of their acknowledgement.
+    fn delay_expiry(&mut self, context: &Context, prepare_timestamp: Timestamp, payload: &Payload) {
+        if matches!(payload, Payload::Operations(_))
+            && let Some(index) = context.state.indexes.get(&self.key.index_id)
+        {
+            let retention = index.index.definition.get_delete_retention();
+            let retention = retention.plain.min(retention.external);
+            let now = get_running_time(context);
+            // A gateway then reports the outcome as unknown.
+            let deadline = now + context.config.write_timeout * 2;
+            (self.steady_clock).add_batch(now, prepare_timestamp, retention, deadline);
+        }
     }
 
     /// Makes later prepares continue from `steady_time`, which the shard's manifest or log holds.
     pub(crate) fn observe_steady_time(&mut self, context: &Context, steady_time: Timestamp) {
-        self.steady_clock.observe_time(context, steady_time);
+        (self.steady_clock).observe_time(get_running_time(context), steady_time);
     }
 
     /// Returns `None` while replayed prepares are undecided.
@@ -321,7 +336,8 @@ impl ShardParticipant {
             prepare_timestamp,
             batch: batch.clone(),
         };
-        let steady_time = self.steady_clock.read_time(context);
+        let steady_time = self.read_steady_time(context);
+        self.delay_expiry(context, prepare_timestamp, &batch.payload);
         let position = self
             .wal
             .append_record(context.now, Urgency::Immediate, |buffer| {
@@ -481,6 +497,7 @@ impl ShardParticipant {
             Outcome::Committed(timestamp) => {
                 context.observe_clock(timestamp.to_micros());
                 self.committed.insert(timestamp, prepare_timestamp);
+                (self.steady_clock).record_commit(prepare_timestamp, timestamp);
                 if matches!(prepare.payload, Some(Payload::Freeze)) {
                     self.freeze_timestamp = self.freeze_timestamp.max(timestamp);
                 }
@@ -581,6 +598,8 @@ impl ShardParticipant {
         context: &mut Context,
         mut release: impl FnMut(CommittedBatch, Duration),
     ) {
+        let read_timestamp = context.get_publication(self.key.index_id).read_timestamp;
+        (self.steady_clock).record_read_timestamp(get_running_time(context), read_timestamp);
         let final_through = match (self.undecided.first(), self.watermark) {
             (Some(prepare_timestamp), _) => prepare_timestamp.to_previous(),
             (None, Some(watermark))

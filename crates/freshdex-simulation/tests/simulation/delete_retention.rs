@@ -7,8 +7,12 @@ use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::service::ShardOperations;
 use freshdex_runtime::Environment;
+use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::cluster::{Cluster, create_node_config};
 use freshdex_simulation::runner::run_simulation;
+use freshdex_simulation::snapshots::update_settings;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::{SECOND, assert_seeds_pass};
@@ -170,6 +174,57 @@ fn updated_retention_applies_to_later_deletes_also_after_a_split_and_a_replay() 
                 sleep(25 * SECOND).await;
             }
             Ok(())
+        })
+    });
+}
+
+/// The store holds the segments of the delete's own shard, or of another shard whose earlier batch delays the reply.
+#[test]
+fn retention_counts_from_an_acknowledgement_that_a_stall_has_delayed() {
+    const SHORT_RETENTION: Duration = Duration::from_secs(5);
+    assert_seeds_pass(6, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 1);
+            create_index(&cluster, SHORT_RETENTION).await?;
+            let gateway = cluster.choose_gateway().await;
+            let split = gateway.call_node(|node| async move {
+                update_settings(&node, "changes", json!({"number_of_shards": 2})).await
+            });
+            let index = split.await.context("the gateway was killed")??;
+            let shard_id = (index.definition.route_key("key") + seed as u32) % 2;
+            let stall_duration = [SECOND * 3 / 4, 3 * SECOND, 8 * SECOND][seed as usize / 2];
+            sleep(5 * SECOND).await;
+            cluster.store.add_rule(stall_duration, move |request| {
+                let is_segment_put =
+                    (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment);
+                (is_segment_put && request.shard_id == Some(shard_id)).then_some(StoreFault::Hold)
+            });
+            let start_time = Instant::now();
+            let other_write = tokio::spawn(gateway.call_node(move |node| async move {
+                let mut keys = (0..).map(|number| format!("other-{number}"));
+                let key = keys.find(|key| index.definition.route_key(key) == shard_id);
+                let keys = [key.as_deref().unwrap_or_default()];
+                write_rows(&node, &index, OperationKind::Index, &keys, &json!({})).await
+            }));
+            sleep(SECOND / 20).await;
+            write_version(&cluster, OperationKind::Delete, 10).await?;
+            ensure!(
+                start_time.elapsed() >= stall_duration,
+                "incomplete schedule: the stall did not delay the delete"
+            );
+            gateway.process.sleep(SHORT_RETENTION - SECOND / 4).await;
+            let status = write_version(&cluster, OperationKind::Index, 5).await?;
+            ensure!(
+                status == OperationStatus::VersionConflict,
+                "forgotten delete: {status:?}"
+            );
+            sleep(2 * SECOND).await;
+            let status = write_version(&cluster, OperationKind::Index, 5).await?;
+            ensure!(
+                status == OperationStatus::Created,
+                "the delete did not expire: {status:?}"
+            );
+            Ok(other_write.await?.context("the gateway was killed")??)
         })
     });
 }
