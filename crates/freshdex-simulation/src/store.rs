@@ -250,7 +250,11 @@ impl SimulatedStore {
 
     /// Overwrites an object, as a defect of the store would.
     pub fn replace_object(&self, path: &str, content: Bytes) {
-        self.bucket.lock().insert_object(path.to_owned(), content);
+        let mut bucket = self.bucket.lock();
+        if (bucket.objects.get(path)).is_some_and(|stored| *stored != content) {
+            record_loss(path);
+        }
+        bucket.insert_object(path.to_owned(), content);
     }
 
     /// Overwrites an object by one that is dated at the store's start, as undeleting it in a versioned bucket would.

@@ -8,7 +8,7 @@ use freshdex_core::export::ExportShard;
 use freshdex_core::pinned_index::{HOLDER_RETURN_TIMEOUT, PinnedIndex, Scroll};
 use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind, Result, ShardId};
+use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -47,7 +47,16 @@ impl Gateway {
         is_export: bool,
     ) -> Result<(PinnedShards, Vec<ExportShard>)> {
         let shard_count = index.definition.get_shard_count();
-        let attempt = |view| self.attempt_pin(view, index, (0..shard_count).collect(), is_export);
+        let attempt = |view: View| {
+            let timestamp = view.publication.find_read_timestamp(index.id);
+            self.attempt_pin(
+                view,
+                index,
+                timestamp,
+                (0..shard_count).collect(),
+                is_export,
+            )
+        };
         self.retry_while_unavailable(|| self.read_with_view(index, Freshness::Required, attempt))
             .await
     }
@@ -62,13 +71,18 @@ impl Gateway {
             let lost_shard_ids: Vec<_> = view.routing.list_lost_shards(index.id).collect();
             let routes = (view.routing.replicas.get(&index.id))
                 .filter(|_| self.runtime.get_time() >= deadline);
-            let shard_ids = (0..index.definition.get_shard_count())
+            let shard_ids: Vec<_> = (0..index.definition.get_shard_count())
                 .filter(|shard_id| !lost_shard_ids.contains(shard_id))
                 .filter(|&shard_id| {
                     routes.is_none_or(|routes| !routes[shard_id as usize].is_empty())
                 })
                 .collect();
-            self.attempt_pin(view, index, shard_ids, true)
+            // A shard without an owner since the election keeps the index from getting a read timestamp. No write has
+            // then been acknowledged in this term, and no earlier one above its start.
+            let term_start =
+                (routes.is_some() && !shard_ids.is_empty()).then_some(view.publication.term_start);
+            let timestamp = (view.publication.find_read_timestamp(index.id)).or(term_start);
+            self.attempt_pin(view, index, timestamp, shard_ids, true)
         };
         self.retry_while_unavailable(|| self.read_with_view(index, Freshness::Required, attempt))
             .await
@@ -78,12 +92,14 @@ impl Gateway {
         self: &Arc<Self>,
         view: View,
         index: &Index,
+        timestamp: Option<Timestamp>,
         shard_ids: Vec<ShardId>,
         is_export: bool,
     ) -> Result<(PinnedShards, Vec<ExportShard>)> {
         let pin_id = self.runtime.generate_random();
+        let now = self.runtime.get_time();
         let plan = self
-            .plan_read(&view, index, shard_ids.into_iter(), self.runtime.get_time())?
+            .plan_read_at(&view, index, timestamp, shard_ids.into_iter(), now)?
             .with_pin(pin_id);
         let renewal = self.clone().renew_pins(plan.list_node_ids(), pin_id);
         let find_member = |node_id| self.endpoint.state.load().members.get(&node_id).cloned();

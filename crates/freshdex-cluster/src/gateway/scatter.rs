@@ -164,10 +164,21 @@ impl Gateway {
         shard_ids: impl Iterator<Item = ShardId>,
         start_time: Time,
     ) -> Result<ReadPlan> {
+        let timestamp = view.publication.find_read_timestamp(index.id);
+        self.plan_read_at(view, index, timestamp, shard_ids, start_time)
+    }
+
+    /// Like [`Self::plan_read`], for a read at `timestamp`, which is `None` while the index recovers.
+    pub(super) fn plan_read_at(
+        &self,
+        view: &View,
+        index: &Index,
+        timestamp: Option<Timestamp>,
+        shard_ids: impl Iterator<Item = ShardId>,
+        start_time: Time,
+    ) -> Result<ReadPlan> {
         let name = &index.definition.name;
-        let (timestamp, routes) = view
-            .publication
-            .find_read_timestamp(index.id)
+        let (timestamp, routes) = timestamp
             .zip(view.routing.replicas.get(&index.id))
             .ok_or_else(|| Error::unavailable(format!("index [{name}] is recovering")))?;
         let may_switch_replica = self.runtime.get_elapsed(start_time) < REPLICA_SWITCH_PERIOD;

@@ -1,4 +1,4 @@
-//! The owner of a shard whose table has lost a file. It runs only the commit protocol, so that the other shards continue.
+//! The owner of a shard whose table has a missing or corrupt file. It runs only the commit protocol, so that the other shards continue.
 //!
 //! Invariants:
 //! 1. It has verified and sealed the log like any owner, so its votes and its watermark are as true as theirs.
@@ -7,6 +7,7 @@
 //!
 //! Once the table opens, it ends its epoch, and an ordinary takeover follows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,15 +18,19 @@ use freshdex_runtime::Executor;
 use super::log_policy::LogPolicy;
 use super::owner::Owner;
 use super::recovery::{OpenStorage, open_claimed};
-use super::storage::files::create_missing_error;
+use super::storage::files::{create_corruption_error, create_missing_error, verify_stored_file};
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::shared_collection::collect_shared_logs_forever;
 use super::{EventSender, OwnerReport, ReplicaEvent};
 use crate::commit::history::History;
 use crate::commit::participant::ShardParticipant;
+use crate::metrics::Counter;
 use crate::rpc::Context;
 
 const LOST_FILE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each check of a corrupt file downloads it, so the check is followed by a pause of this multiple of its duration.
+const PAUSE_PER_CHECK_DURATION: u32 = 4;
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct OwnerWithoutTable {
     pub owner: Owner,
@@ -88,29 +93,42 @@ impl OwnerWithoutTable {
     }
 }
 
-/// Returns the object of a table file whose loss explains `open_error`, if a listing confirms that loss.
+/// Returns an object of the table file whose loss or corruption explains `open_error`, if the store confirms that damage.
 pub(super) async fn find_lost_object(
     events: &EventSender,
     manifest: &Manifest,
     open_error: &Error,
 ) -> Option<String> {
-    let host = &events.host;
-    if open_error.kind != ErrorKind::Unavailable
-        || host.endpoint.state.load().get_cluster_version() < ClusterVersion::V4
-    {
+    if events.host.endpoint.state.load().get_cluster_version() < ClusterVersion::V4 {
         return None;
     }
     let locations = manifest.locate_files(events.key);
-    let path = (manifest.table.list_files())
-        .flat_map(|file| locations.list_chunk_paths(file))
-        .find(|path| create_missing_error(path).message == open_error.message)?;
-    let objects = (host.transfer_store).list_objects(path.rsplit_once('/')?.0);
-    let is_listed = objects.await.iter().any(|(other, _)| *other == path);
-    (!is_listed).then_some(path)
+    let path = manifest.table.list_files().find_map(|file| {
+        let is_corrupt = create_corruption_error(&locations, file).message == open_error.message;
+        let mut paths = locations.list_chunk_paths(file).into_iter();
+        paths.find(|path| is_corrupt || create_missing_error(path).message == open_error.message)
+    })?;
+    // A faulty cache directory causes the same error as a corrupt object.
+    let is_damaged = verify_object_file(events, manifest, &path).await.is_err();
+    is_damaged.then_some(path)
 }
 
-/// Waits until each lost object is back, and opens the table. Returns `None` if the stored manifest was replaced, because
-/// the loss may also be repaired by putting back a newer one.
+/// Verifies the stored table file of `manifest` that has the object at `path`. Downloads it only if it is complete.
+async fn verify_object_file(events: &EventSender, manifest: &Manifest, path: &str) -> Result<()> {
+    let (store, locations) = (
+        &events.host.transfer_store,
+        manifest.locate_files(events.key),
+    );
+    let has_path = |file: &&_| (locations.list_chunk_paths(file).iter()).any(|other| other == path);
+    let file = (manifest.table.list_files().find(has_path)).expect("the manifest names the object");
+    let (directory, _) = path.rsplit_once('/').expect("a file is a directory");
+    let sizes = BTreeMap::from_iter(store.list_objects(directory).await);
+    verify_stored_file(store, &locations, file, &sizes, false).await?;
+    verify_stored_file(store, &locations, file, &sizes, true).await
+}
+
+/// Waits until each damaged file is intact, and opens the table. Returns `None` if the stored manifest was replaced,
+/// because the loss may also be repaired by putting back a newer one.
 async fn open_repaired_table(
     events: &EventSender,
     manifest: Manifest,
@@ -118,15 +136,23 @@ async fn open_repaired_table(
 ) -> Result<Option<OpenStorage>> {
     let (host, store) = (&events.host, &events.host.transfer_store);
     let object = ManifestObject::new(store, &host.find_index(events.key)?, events.key);
+    let mut reported_error = None;
     loop {
-        events.send_event(ReplicaEvent::Blocked(Some(create_missing_error(
-            &lost_path,
-        ))));
-        while store.get_object(&lost_path, 0).await.is_none() {
+        let start_time = host.runtime.get_time();
+        if let Err(error) = verify_object_file(events, &manifest, &lost_path).await {
+            let pause = host.runtime.get_elapsed(start_time) * PAUSE_PER_CHECK_DURATION;
+            if error.kind != ErrorKind::Unavailable {
+                host.metrics.add_count(Counter::CorruptObjects, 1);
+            }
+            if reported_error.replace(error.message.clone()).as_ref() != Some(&error.message) {
+                events.send_event(ReplicaEvent::Blocked(Some(error)));
+            }
             if !object.has_claim(&manifest).await? {
                 return Ok(None);
             }
-            host.runtime.sleep(LOST_FILE_POLL_INTERVAL).await;
+            let pause = pause.clamp(LOST_FILE_POLL_INTERVAL, MAX_POLL_INTERVAL);
+            host.runtime.sleep(pause).await;
+            continue;
         }
         match open_claimed(events, manifest.clone()).await {
             Ok(storage) => return Ok(Some(storage)),

@@ -5,6 +5,7 @@ mod log_pool;
 mod lost_log_end;
 mod lost_seals;
 mod lost_table;
+mod partial_export;
 mod partial_repair;
 mod probe_files;
 mod shared_logs;

@@ -64,7 +64,7 @@ fn count_chunks(file: &FileReference) -> usize {
     (file.size_bytes as usize).div_ceil(CHUNK_BYTES)
 }
 
-fn create_corruption_error(locations: &FileLocations, file: &FileReference) -> Error {
+pub(crate) fn create_corruption_error(locations: &FileLocations, file: &FileReference) -> Error {
     let directory = locations.find_writer(&file.name).to_files_directory();
     Error::internal(format!(
         "file {directory}/{} is corrupt: its size or checksum is wrong",
