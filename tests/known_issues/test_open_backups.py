@@ -48,7 +48,7 @@ def sum_numbers(value: Json) -> int:
 
 
 class ExportTest(ClusterTest):
-    def check_partial_export(self, damage_shard: Callable[[Cluster, str], object]) -> None:
+    def check_partial_export(self, damage_shard: Callable[[Cluster, str], object], restart_count: int = 1) -> None:
         cluster = self.start_cluster()
         directory, path = cluster.create_index("shop", 3), cluster.store.directory / "shop.parquet"
         cluster.write_rows("shop", range(90))
@@ -59,24 +59,33 @@ class ExportTest(ClusterTest):
             return counts if sum(counts) == 90 else None
 
         intact_count = sum(require_result(list_row_counts, "90 rows in the shards")[1:])
-        cluster.kill_nodes()
-        damage_shard(cluster, f"{directory}0/")
-        cluster.restart_nodes()
-        cluster.wait_for_reason(r"\[shop\]\[0\].*(missing|corrupt)")
+        for restart_number in range(restart_count):
+            cluster.kill_nodes()
+            if restart_number == 0:
+                damage_shard(cluster, f"{directory}0/")
+            cluster.restart_nodes()
+            cluster.wait_for_reason(r"\[shop\]\[0\].*(missing|corrupt)")
         result = cluster.run_command("export", "--skip-red-shards", "--retry-timeout=30", "shop", path)
         check_promise(
             result.stderr if result.returncode else pyarrow.parquet.read_metadata(path).num_rows, intact_count
         )
 
-    @expect_failure
     def test_export_skips_a_shard_with_a_corrupt_table_file(self) -> None:
         self.check_partial_export(
             lambda cluster, directory: cluster.store.corrupt_objects(cluster.store.list_objects(directory, "/files/"))
         )
 
-    @expect_failure
     def test_export_skips_a_shard_without_a_manifest(self) -> None:
         self.check_partial_export(lambda cluster, directory: cluster.store.remove_objects([f"{directory}manifest"]))
+
+    @expect_failure
+    def test_export_skips_a_shard_with_a_repair_marker(self) -> None:
+        """The other shards find the marker of the first restart in the second one."""
+
+        def remove_directory(cluster: Cluster, directory: str) -> None:
+            cluster.store.remove_objects(cluster.store.list_objects(directory))
+
+        self.check_partial_export(remove_directory, restart_count=2)
 
     def check_round_trip(self, settings: Json, mappings: Json, row: Json, mapping_change: Json = None) -> None:
         cluster = self.start_cluster()
@@ -113,7 +122,6 @@ class ExportTest(ClusterTest):
 
 
 class RestoreTest(ClusterTest):
-    @expect_failure
     def test_inspect_checks_the_snapshot_of_a_deleted_index(self) -> None:
         cluster = self.start_cluster()
         directory = cluster.create_index("shop")

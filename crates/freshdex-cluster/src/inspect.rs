@@ -1,5 +1,7 @@
 //! Reads a cluster's store as a recovery would, without changing it.
 
+mod retired;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -12,6 +14,8 @@ use freshdex_wal::{
     report_unreplayed_segments,
 };
 
+pub use self::retired::RetiredIndexInspector;
+use self::retired::is_retired;
 use crate::catalog::retention::RestoreSource;
 use crate::catalog::{
     ClusterIdentity, ClusterState, DurableState, IndexState, LEASE_PATH, OLDEST_STORED_VERSION,
@@ -36,9 +40,11 @@ pub struct CatalogInspection {
     pub term: u64,
     pub node_names: Vec<String>,
     pub indexes: Vec<IndexInspector>,
+    /// The deleted and split indexes that a snapshot, a history or a restore still needs.
+    pub retired_indexes: Vec<RetiredIndexInspector>,
 }
 
-pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
+async fn read_cluster_state(store: &Store) -> Result<Arc<ClusterState>> {
     let Some(DurableState { state, .. }) = load_state(
         store,
         &Default::default(),
@@ -50,6 +56,11 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
             "the store holds no cluster: object {LEASE_PATH} is missing"
         )));
     };
+    Ok(state)
+}
+
+pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
+    let state = read_cluster_state(store).await?;
     ClusterIdentity::verify_objects(store).await?;
     let pools = Arc::<InspectedPools>::default();
     let create_inspector = |index: &IndexState| IndexInspector {
@@ -68,6 +79,7 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
             .map(|member| member.name.clone())
             .collect(),
         indexes: state.list_visible_indexes().map(create_inspector).collect(),
+        retired_indexes: RetiredIndexInspector::list_inspectors(store, &state),
     })
 }
 
@@ -133,8 +145,14 @@ impl IndexInspector {
             let log = self.describe_log(key, &manifest, requirements).await;
             inspection.problems = log.as_ref().err().cloned().into_iter().collect();
             inspection.log_lines = log.unwrap_or_default();
-            self.verify_objects(key, &manifest, reads_files, &mut inspection)
-                .await;
+            (inspection.verify_objects(
+                &self.store,
+                &self.cluster_state,
+                key,
+                &manifest,
+                reads_files,
+            ))
+            .await;
             inspection.manifest = Some(manifest);
             if inspection.problems.is_empty() {
                 break;
@@ -221,67 +239,71 @@ impl IndexInspector {
             end_epoch += 1;
         }
     }
+}
 
-    /// Verifies the files of `manifest`, and the objects that its restore points need.
+impl ShardInspection {
+    /// Verifies the objects that the restore points of `manifest` need, and its own files unless its index is retired.
     async fn verify_objects(
-        &self,
+        &mut self,
+        store: &Store,
+        state: &ClusterState,
         key: ShardKey,
         manifest: &Manifest,
         reads_files: bool,
-        inspection: &mut ShardInspection,
     ) {
         let locations = manifest.locate_files(key);
         let mut files = Vec::from_iter(manifest.table.list_files().cloned());
-        let points = manifest.list_retained_points(&self.cluster_state, key);
+        if is_retired(state, key.index_id) {
+            files.clear();
+        }
+        let points = manifest.list_retained_points(state, key);
         for point in points {
-            match self.verify_restore_point(key, point, reads_files).await {
+            match verify_restore_point(store, key, point, reads_files).await {
                 Ok(base) => files.extend(base.table.list_files().cloned()),
-                Err(error) => inspection.problems.push(error),
+                Err(error) => self.problems.push(error),
             }
         }
         let mut names = BTreeSet::new();
         files.retain(|file| names.insert(file.name.clone()));
         let mut sizes = BTreeMap::new();
         for key in locations.list_ancestors().chain([key]) {
-            sizes.extend(self.store.list_objects(&key.to_files_directory()).await);
+            sizes.extend(store.list_objects(&key.to_files_directory()).await);
         }
-        let source = self.cluster_state.find_shard_restore(key);
+        let source = state.find_shard_restore(key);
         let is_copying =
             manifest.is_restoring && matches!(source, Some(RestoreSource::Repository { .. }));
-        let verified_files = std::mem::take(&mut inspection.intact_files);
-        inspection.uncopied_files.clear();
+        let verified_files = std::mem::take(&mut self.intact_files);
+        self.uncopied_files.clear();
         for file in files {
             let result = match verified_files.contains(&file) {
                 true => Ok(()),
-                false => {
-                    verify_stored_file(&self.store, &locations, &file, &sizes, reads_files).await
-                }
+                false => verify_stored_file(store, &locations, &file, &sizes, reads_files).await,
             };
             match result {
-                Ok(()) => inspection.intact_files.push(file),
+                Ok(()) => self.intact_files.push(file),
                 Err(error) if is_copying && error.kind == ErrorKind::Unavailable => {
-                    inspection.uncopied_files.push(file)
+                    self.uncopied_files.push(file)
                 }
-                Err(error) => inspection.problems.push(error),
+                Err(error) => self.problems.push(error),
             }
         }
     }
+}
 
-    /// Verifies the history of `point`, and returns the manifest that precedes it.
-    async fn verify_restore_point(
-        &self,
-        key: ShardKey,
-        point: RestorePoint,
-        reads_history: bool,
-    ) -> Result<Manifest> {
-        let history = find_history(&self.store, key, point).await?;
-        for object in history.iter().filter(|_| reads_history) {
-            let read = (self.store).get_object(&object.path, object.size_bytes as usize);
-            let content = (read.await).ok_or_else(|| create_missing_error(&object.path))?;
-            object.verify_content(&content.value)?;
-        }
-        point.checkpoint.read_manifest(&self.store, key).await
+/// Verifies the history of `point`, and returns the manifest that precedes it.
+async fn verify_restore_point(
+    store: &Store,
+    key: ShardKey,
+    point: RestorePoint,
+    reads_history: bool,
+) -> Result<Manifest> {
+    let history = find_history(store, key, point).await?;
+    for object in history.iter().filter(|_| reads_history) {
+        let read = store.get_object(&object.path, object.size_bytes as usize);
+        let content = (read.await).ok_or_else(|| create_missing_error(&object.path))?;
+        object.verify_content(&content.value)?;
     }
+    point.checkpoint.read_manifest(store, key).await
 }
 
 fn format_log(content: &LogContent) -> Result<Vec<String>> {

@@ -36,7 +36,9 @@ pub use catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 pub use config::NodeConfig;
 pub use flow::heap_pressure::{SHORT_MEMORY_FRACTION, take_requested_heap_bytes};
 pub use freshdex_shard::is_any_region_paged;
-pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
+pub use inspect::{
+    CatalogInspection, IndexInspector, RetiredIndexInspector, ShardInspection, inspect_catalog,
+};
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
 pub use replica::storage::memory::measure_total_memory;

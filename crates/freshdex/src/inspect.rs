@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use clap::Args;
-use freshdex_cluster::inspect_catalog;
+use freshdex_cluster::{ShardInspection, inspect_catalog};
 use freshdex_runtime::{Executor, Runtime, Threads};
 use freshdex_wal::Store;
 use futures::{StreamExt, stream};
@@ -58,6 +58,15 @@ async fn wait_for_silence(store: &Store, runtime: &Runtime) {
     }
 }
 
+fn print_shard(
+    output: &mut impl Write,
+    shard_id: usize,
+    inspection: &ShardInspection,
+) -> std::io::Result<()> {
+    writeln!(output, "  shard {shard_id}")?;
+    (inspection.to_string().lines()).try_for_each(|line| writeln!(output, "    {line}"))
+}
+
 async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
     let mut output = std::io::stdout();
     let mut catalog = inspect_catalog(store).await?;
@@ -71,7 +80,11 @@ async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
         catalog
             .indexes
             .retain(|inspector| inspector.get_index().definition.name == *name);
-        ensure!(!catalog.indexes.is_empty(), "no such index [{name}]");
+        (catalog.retired_indexes).retain(|inspector| inspector.name == *name);
+        ensure!(
+            !catalog.indexes.is_empty() || !catalog.retired_indexes.is_empty(),
+            "no such index [{name}]"
+        );
     }
     let mut problem_count = 0;
     let mut inspectors = VecDeque::from(catalog.indexes);
@@ -88,18 +101,33 @@ async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
             .buffered(CONCURRENT_SHARDS)
             .enumerate();
         while let Some((shard_id, inspection)) = inspections.next().await {
-            writeln!(output, "  shard {shard_id}")?;
-            for line in inspection.to_string().lines() {
-                writeln!(output, "    {line}")?;
-            }
+            print_shard(&mut output, shard_id, &inspection)?;
             problem_count += inspection.problems.len();
             if inspection.is_index_removed {
-                let current_indexes = inspect_catalog(store).await?.indexes.into_iter();
-                inspectors.extend(current_indexes.filter(|successor| {
+                let current = inspect_catalog(store).await?;
+                let retired_indexes = current.retired_indexes.into_iter();
+                (catalog.retired_indexes)
+                    .extend(retired_indexes.filter(|other| other.id == index.id));
+                inspectors.extend(current.indexes.into_iter().filter(|successor| {
                     successor.get_index().definition.name == index.definition.name
                 }));
                 break;
             }
+        }
+    }
+    for inspector in catalog.retired_indexes {
+        writeln!(
+            output,
+            "deleted or split index {}: id {}, {} shards",
+            inspector.name, inspector.id, inspector.shard_count
+        )?;
+        let mut inspections = stream::iter(0..inspector.shard_count)
+            .map(|shard_id| inspector.inspect_shard(shard_id, !args.skip_file_checksums))
+            .buffered(CONCURRENT_SHARDS)
+            .enumerate();
+        while let Some((shard_id, inspection)) = inspections.next().await {
+            print_shard(&mut output, shard_id, &inspection)?;
+            problem_count += inspection.problems.len();
         }
     }
     ensure!(problem_count == 0, "problems found: {problem_count}");

@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use freshdex_cluster::{ClusterIdentity, ShardInspection, inspect_catalog};
+use anyhow::{Context, Result, bail, ensure};
+use freshdex_cluster::{
+    CatalogInspection, ClusterIdentity, Node, ShardInspection, inspect_catalog,
+};
 use freshdex_runtime::{Runtime, SimulatedEnvironment};
-use freshdex_simulation::snapshots::{EXTERNAL_REPOSITORY, Operator};
+use freshdex_simulation::snapshots::{
+    EXTERNAL_REPOSITORY, Operator, STORE_REPOSITORY, update_settings,
+};
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_wal::Store;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::missing_objects::Objects;
@@ -21,8 +26,8 @@ const TOPOLOGY: Topology = Topology {
     standby_count: 1,
 };
 
-/// Inspects shard 0 of the index `name` in a store that has `objects`.
-pub(crate) async fn inspect_objects(objects: Objects, name: &str) -> Result<ShardInspection> {
+/// Reads the catalog of a store that has `objects`.
+async fn read_catalog(objects: Objects) -> Result<CatalogInspection> {
     let bucket = Arc::new(InMemory::new());
     let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
     let store = Store::new(vec![bucket.clone()], runtime.clone(), Arc::default());
@@ -31,7 +36,12 @@ pub(crate) async fn inspect_objects(objects: Objects, name: &str) -> Result<Shar
     for (path, content) in objects {
         bucket.put(&path.into(), content.into()).await?;
     }
-    let mut indexes = inspect_catalog(&store).await?.indexes.into_iter();
+    Ok(inspect_catalog(&store).await?)
+}
+
+/// Inspects shard 0 of the index `name` in a store that has `objects`.
+pub(crate) async fn inspect_objects(objects: Objects, name: &str) -> Result<ShardInspection> {
+    let mut indexes = read_catalog(objects).await?.indexes.into_iter();
     let index = indexes.find(|index| index.get_index().definition.name == name);
     Ok(index.context("no such index")?.inspect_shard(0, true).await)
 }
@@ -93,5 +103,62 @@ fn each_lost_or_corrupt_history_object_is_a_problem() {
             }
         }
         Ok(())
+    });
+}
+
+/// The seeds combine a snapshot or a history with a deletion or a split.
+#[test]
+fn each_object_that_a_retired_index_retains_is_verified() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let operator = Operator::create(&fixture.workload).await?;
+        let name = operator.get_original_name();
+        let source = operator.clone_index(&name).await?;
+        if fixture.seed % 2 == 1 {
+            let (source, settings) = (source.clone(), json!({"history_retention": "1h"}));
+            let update =
+                |node: Arc<Node>| async move { update_settings(&node, &source, settings).await };
+            operator.call_gateway(update).await?;
+        }
+        operator.change_index(&source).await?;
+        if fixture.seed % 2 == 0 {
+            operator.take_snapshot(STORE_REPOSITORY, &source).await?;
+        }
+        match fixture.seed < 2 {
+            true => operator.delete_index(&source).await?,
+            false => operator.split_index(&source).await?,
+        }
+        sleep(20 * SECOND).await;
+        let objects = fixture.workload.cluster.store.list_objects();
+        // A split's successor can keep further files in the directory, which its own inspection covers.
+        let list_problems = async |objects| {
+            let catalog = read_catalog(objects).await?;
+            let [index] = &catalog.retired_indexes[..] else {
+                bail!("the catalog does not have exactly one retired index");
+            };
+            ensure!(index.name == source, "wrong name {}", index.name);
+            let mut problems = index.inspect_shard(0, true).await.problems;
+            for successor in &catalog.indexes {
+                if successor.get_index().definition.name == source {
+                    problems.extend(successor.inspect_shard(0, true).await.problems);
+                }
+            }
+            Ok((index.id, problems))
+        };
+        let (index_id, problems) = list_problems(objects.clone()).await?;
+        ensure!(problems.is_empty(), "{problems:?}");
+        let directory = format!("indexes/{index_id}/0/");
+        let is_retained = |path: &&String| path.starts_with(&directory) && !path.contains("/wal/");
+        let paths = Vec::from_iter(objects.keys().filter(is_retained));
+        ensure!(paths.len() >= 3, "incomplete schedule: {paths:?}");
+        for path in paths {
+            let (mut incomplete, mut corrupt) = (objects.clone(), objects.clone());
+            incomplete.remove(path);
+            corrupt.insert(path.clone(), objects[path].slice(1..));
+            for damaged in [incomplete, corrupt] {
+                let (_, problems) = list_problems(damaged).await?;
+                ensure!(!problems.is_empty(), "{path} is not verified");
+            }
+        }
+        operator.check_all_copies().await
     });
 }
