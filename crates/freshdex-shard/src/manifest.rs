@@ -340,8 +340,17 @@ impl TableManifest {
             .map_or(self.flushed.timestamp, Timestamp::to_previous)
     }
 
-    /// Returns the latest timestamp such that no file has an entry that was dead by then.
+    /// Returns the latest timestamp such that no file has an entry that was dead by then. An inherited file also has the
+    /// entries of other shards, which may have died at any time.
     pub fn get_purged_timestamp(&self) -> Timestamp {
+        match self.has_inherited_files() {
+            true => Timestamp::ZERO,
+            false => self.get_own_purged_timestamp(),
+        }
+    }
+
+    /// Like [`Self::get_purged_timestamp`], for the entries of this shard's keys.
+    pub(crate) fn get_own_purged_timestamp(&self) -> Timestamp {
         let files = self.families.values().flat_map(|family| &family.files);
         let oldest_purge = files.map(|file| file.purged_through).min();
         oldest_purge

@@ -20,8 +20,10 @@ use super::timeline::Timeline;
 use super::wall_clock::WallClock;
 use super::{ClusterState, ShardKey};
 
-/// A window has about this many restore points per shard, unless that would put them less than a minute apart.
+/// A window has about this many restore points per shard, unless that would put them less than the interval below apart.
 const POINTS_PER_WINDOW: u32 = 64;
+/// With [`MAX_STEP`] and the collection, this makes the two minutes by which deleted data can outlast a window.
+const MIN_POINT_INTERVAL: Duration = Duration::from_secs(30);
 /// A window advances by this fraction of its duration at a time, within the range below. Each step writes the catalog.
 const STEPS_PER_WINDOW: u32 = 8;
 const MIN_STEP: Duration = Duration::from_secs(2);
@@ -266,7 +268,7 @@ impl Retention {
         {
             set.start = Some(start);
             set.point_interval =
-                (duration / 4).min(Duration::from_mins(1).max(duration / POINTS_PER_WINDOW));
+                (duration / 4).min(MIN_POINT_INTERVAL.max(duration / POINTS_PER_WINDOW));
         }
         for snapshot in self.snapshots.values() {
             match snapshot.pins.get(&index_id) {

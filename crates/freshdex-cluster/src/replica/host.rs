@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arc_swap::ArcSwap;
-use freshdex_core::{Error, Result};
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_query::CandidateCache;
 use freshdex_runtime::{QueryScheduler, Runtime, Time};
@@ -84,6 +84,8 @@ pub(crate) struct ReplicaHost {
     pub transfer_throttle: Arc<TransferThrottle>,
     /// Per open replica, the last epoch whose takeover has begun to seal the earlier ones.
     pub(super) sealing_epochs: Mutex<BTreeMap<ShardKey, Epoch>>,
+    /// Per shard 0 that this node has owned, the highest prepare timestamp of any shard of its index.
+    pub(super) index_prepare_timestamps: Mutex<BTreeMap<ShardKey, Timestamp>>,
     pub(super) pool_reads: PoolReads,
     pub(super) requirement_reads: RequirementReads,
     pub(super) stall_monitor: Mutex<StallMonitor>,
@@ -143,6 +145,7 @@ impl ReplicaHost {
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
             sealing_epochs: Mutex::default(),
+            index_prepare_timestamps: Mutex::default(),
             pool_reads: PoolReads::default(),
             requirement_reads: RequirementReads::default(),
             stall_monitor: Mutex::default(),

@@ -362,7 +362,8 @@ impl Replica {
                 | ReplicaEvent::SharedUploadEnded(_)
                 | ReplicaEvent::Pool(..)
                 | ReplicaEvent::Applied(_)
-                | ReplicaEvent::ManifestInstalled,
+                | ReplicaEvent::ManifestInstalled
+                | ReplicaEvent::HousekeepingNeeded,
                 ..,
             ) => {}
         }

@@ -104,6 +104,8 @@ pub(crate) enum ReplicaEvent {
     Applied(ApplyProgress),
     /// The owner has a new manifest, which its next poll announces.
     ManifestInstalled,
+    /// A background task has work for the next poll, which on an idle replica may be far off.
+    HousekeepingNeeded,
     /// A later epoch has claimed the shard.
     Fenced,
     /// The replica cannot continue, and is opened again after a delay.
@@ -241,6 +243,7 @@ impl ReplicaSet {
             tracing::info!(shard = ?key, "closing replica");
             replica.close_engine(context);
             self.host.sealing_epochs.lock().remove(&key);
+            self.host.index_prepare_timestamps.lock().remove(&key);
             self.schedule.remove_replica(key);
             self.backlogged_keys.remove(&key);
             self.update_log_member(context, key);

@@ -138,8 +138,15 @@ impl Owner {
         }
     }
 
-    /// Tells the storage's background task which checkpoints are needed.
+    /// Tells the storage's background task which checkpoints are needed, and how far the shared logs may extend.
     pub(super) fn update_retention(&self, context: &Context, engine: &Engine) {
+        let key = self.events.key;
+        if key.shard_id == 0 {
+            let timestamp = context
+                .get_publication(key.index_id)
+                .highest_prepare_timestamp;
+            (self.events.host.index_prepare_timestamps.lock()).insert(key, timestamp);
+        }
         let mut signals = engine.storage.signals.lock();
         signals.retained_from = (self.stream).find_retained_timestamp(context, self.events.key);
         signals.steady_time = self.participant.read_steady_time(context);

@@ -156,7 +156,7 @@ impl JobPlanner {
     ) -> Option<Job> {
         if let MergeGoal::Purge { through } = &mut goal {
             *through = table.manifest.last_change.min(*through);
-            if *through <= table.manifest.get_purged_timestamp() {
+            if *through <= table.manifest.get_own_purged_timestamp() {
                 return None;
             }
         }

@@ -1,5 +1,6 @@
 //! Deleted rows and replaced values leave the store of an idle index, and the other rows do not change.
 
+mod deadlines;
 mod disk_space;
 
 use anyhow::{Context, Result, ensure};

@@ -3,6 +3,8 @@
 //! The owner lists the directory, and then confirms that the stored manifest is its own. It therefore deletes nothing
 //! while the manifest is missing, was replaced by an older one, or belongs to another owner or cluster.
 
+mod point_renewal;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -19,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::ReplicaStorage;
 use super::checkpoint::parse_checkpoint_path;
-use super::shared_collection::{SharedLogState, collect_shared_logs};
+use super::shared_collection::{SharedLogState, collect_shared_logs, is_shared_log_collector};
 use super::shared_log_roots::ListedLog;
 use crate::replica::log_check::get_directory_marker_path;
 use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
@@ -31,9 +33,15 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(16);
 /// The interval grows by this for each replica of the node, half of which it usually owns.
 const IDLE_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(500);
-/// With more replicas it grows with their square, so that thousands of idle indexes cost next to no request.
+/// With more replicas it grows with their square, up to the shortest purge interval.
 const MAX_LINEAR_REPLICA_COUNT: u32 = 128;
-const MAX_IDLE_COLLECTION_INTERVAL: Duration = Duration::from_hours(24);
+const MAX_IDLE_COLLECTION_INTERVAL: Duration = Duration::from_mins(5);
+
+/// Other shards release shared segments without a commit of this one, so a pass that keeps some is repeated after this
+/// time. So is one that fails to find out which files are needed.
+const RETRY_INTERVAL: Duration = IDLE_COLLECTION_INTERVAL;
+/// Likewise for a pass that may have kept the files of a clone or a restored index.
+const DEPENDENT_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 
 const FIRST_WRITE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -66,6 +74,8 @@ impl JobNumbers {
 
 enum CollectionOutcome {
     Complete,
+    /// It has kept objects that can become garbage without a commit, and is to be repeated after this time.
+    Retry(Duration),
     Incomplete,
     Fenced,
 }
@@ -95,14 +105,40 @@ pub(super) async fn collect_garbage_forever(
     jobs: &Mutex<JobNumbers>,
     epoch_ends: &EpochEnds,
 ) -> Infallible {
+    tokio::select! {
+        biased;
+        never = run_due_passes(events, storage, jobs, epoch_ends) => never,
+        never = storage.renew_restore_points_forever(events) => never,
+    }
+}
+
+async fn run_due_passes(
+    events: &EventSender,
+    storage: &ReplicaStorage,
+    jobs: &Mutex<JobNumbers>,
+    epoch_ends: &EpochEnds,
+) -> Infallible {
     let runtime = &events.host.runtime;
     let mut collected_progress = None;
     let mut idle_collection_time = Time::ZERO;
+    let mut retry_time: Option<Time> = None;
+    // The last pass has seen the segments of the index's batches up to here.
+    let mut collected_through = Timestamp::ZERO;
+    let collects_shared_logs = (events.host.find_index(storage.key))
+        .is_ok_and(|index| is_shared_log_collector(&events.host, &index, storage.key));
     let check_state = LogCheckState::new(runtime.get_time());
     loop {
         let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
         while runtime.get_time() < collection_time {
-            storage.housekeeping.notified().await;
+            // An idle replica's housekeeping backs off with the number of replicas.
+            let housekeeping = storage.housekeeping.notified();
+            match retry_time {
+                Some(time) => {
+                    let timeout = time.max(collection_time).saturating_sub(runtime.get_time());
+                    runtime.run_with_timeout(timeout, housekeeping).await;
+                }
+                None => housekeeping.await,
+            }
         }
         // Nothing is settled while a shard of the index cannot open, and its repair may need what looks like garbage.
         if storage.signals.lock().settled_through == Timestamp::ZERO {
@@ -110,10 +146,23 @@ pub(super) async fn collect_garbage_forever(
         }
         let progress = Some((storage.get_manifest().revision, jobs.lock().next));
         let now = runtime.get_time();
-        if progress == collected_progress && now < idle_collection_time {
+        if collects_shared_logs
+            && events
+                .host
+                .index_prepare_timestamps
+                .lock()
+                .get(&storage.key)
+                > Some(&collected_through)
+        {
+            retry_time.get_or_insert(now + RETRY_INTERVAL);
+        }
+        let due_time = idle_collection_time.min(retry_time.unwrap_or(Time::MAX));
+        if progress == collected_progress && now < due_time {
             continue;
         }
         collected_progress = progress;
+        collected_through = storage.signals.lock().settled_through;
+        retry_time = None;
         idle_collection_time = now + choose_idle_interval(&events.host);
         match events
             .retry_operation(|| {
@@ -122,7 +171,8 @@ pub(super) async fn collect_garbage_forever(
             .await
         {
             CollectionOutcome::Complete => {}
-            CollectionOutcome::Incomplete => collected_progress = None,
+            CollectionOutcome::Retry(interval) => retry_time = Some(now + interval),
+            CollectionOutcome::Incomplete => retry_time = Some(now),
             CollectionOutcome::Fenced => events.send_event(ReplicaEvent::Fenced),
         }
     }
@@ -288,7 +338,12 @@ async fn collect_garbage(
         is_obsolete && !live_objects.contains_path(path)
     });
     let mut unused_paths = Vec::from_iter(unused_chunks.map(|(path, _)| path.clone()));
+    // A dependent that is newer than `state` has a restore point, whose release is a commit.
+    let (state, unused_count) = (host.endpoint.state.load_full(), unused_paths.len());
     let exclusion = (storage.exclude_retained_paths(host, &manifest, &mut unused_paths)).await;
+    let may_keep_inherited_paths = unused_paths.len() < unused_count
+        && (state.retention.indexes.values())
+            .any(|index| index.origin_ids.contains(&storage.key.index_id));
     match &exclusion {
         Ok(()) => paths.append(&mut unused_paths),
         Err(error) => tracing::warn!(shard = ?storage.key, %error, "keeping the replaced files"),
@@ -366,8 +421,16 @@ async fn collect_garbage(
         result = result.and(files.repair_stored_file(host, file, &chunks).await);
     }
     result?;
-    Ok(match is_complete {
-        true => CollectionOutcome::Complete,
-        false => CollectionOutcome::Incomplete,
+    Ok(if !is_complete {
+        CollectionOutcome::Incomplete
+    } else if exclusion.is_err()
+        || live_objects.paths.is_err()
+        || check_state.shared_logs.lock().has_live_segments
+    {
+        CollectionOutcome::Retry(RETRY_INTERVAL)
+    } else if may_keep_inherited_paths {
+        CollectionOutcome::Retry(DEPENDENT_RETRY_INTERVAL)
+    } else {
+        CollectionOutcome::Complete
     })
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Result;
 use freshdex_core::service::IndexId;
+use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{FileReference, Job};
 use futures::{StreamExt, stream};
@@ -188,8 +188,10 @@ impl RewriteWindow {
         name_prefix: &str,
     ) -> Option<Job> {
         let usage = host.disk_budget.get_usage();
-        let (file, job) = (storage.shard)
-            .plan_limited_inherited_rewrite(name_prefix, usage.get_output_limit())?;
+        let mut limit = usage.get_output_limit();
+        // A forced purge waits for inherited packs too, and the merges that otherwise rewrite them may be paused.
+        limit.orders_inherited_packs |= storage.signals.lock().purge_through > Timestamp::ZERO;
+        let (file, job) = (storage.shard).plan_limited_inherited_rewrite(name_prefix, limit)?;
         // An oversized job starts and fails, which reports it.
         let output_bytes = job.get_estimate().output_bytes;
         if !usage.get_output_limit().has_space_for(output_bytes)

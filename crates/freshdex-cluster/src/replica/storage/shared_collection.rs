@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 
 use super::collection::{IDLE_COLLECTION_INTERVAL, LogCheckState, check_listed_log};
 use super::shared_log_roots::{ListedLog, SharedLogRoots};
-use crate::catalog::ShardKey;
+use crate::catalog::{IndexState, ShardKey};
 use crate::replica::ReplicaHost;
 
 /// Most objects are deleted within this time after their first section has become obsolete, which costs no PUT.
@@ -29,6 +29,8 @@ pub(super) struct SharedLogState {
     seal_times: BTreeMap<String, Time>,
     /// By path, the objects that have both obsolete and needed sections.
     retained_objects: BTreeMap<String, RetainedObject>,
+    /// The last pass has kept a segment of the index.
+    pub has_live_segments: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,6 +63,14 @@ pub(in crate::replica) async fn collect_shared_logs_forever(
     }
 }
 
+pub(super) fn is_shared_log_collector(
+    host: &ReplicaHost,
+    index: &IndexState,
+    key: ShardKey,
+) -> bool {
+    key.shard_id == 0 && host.config.shares_logs(index.shards.len())
+}
+
 /// On the owner of shard 0, adds the obsolete segments of the index's shared logs to `garbage_paths`.
 /// Returns its and its ancestors' shared logs that are sealed or have unreplayed segments.
 pub(super) async fn collect_shared_logs(
@@ -71,12 +81,13 @@ pub(super) async fn collect_shared_logs(
 ) -> Result<Vec<(ListedLog, UnreplayedSegments)>> {
     let store = &host.transfer_store;
     let index = host.find_index(key)?;
-    if key.shard_id != 0 || !host.config.shares_logs(index.shards.len()) {
+    if !is_shared_log_collector(host, &index, key) {
         return Ok(Vec::new());
     }
     let roots = SharedLogRoots::read_index(store, &index).await;
     let has_all_manifests = roots.log_starts.len() == index.shards.len();
     let read_time = host.runtime.get_time();
+    let (mut segment_count, previous_garbage_count) = (0, garbage_paths.len());
     let (mut sealed_logs, mut section_counts) = (Vec::new(), BTreeMap::new());
     for index_id in BTreeSet::from_iter(
         roots
@@ -85,6 +96,12 @@ pub(super) async fn collect_shared_logs(
             .chain([key.index_id]),
     ) {
         for log in roots.list_logs(store, index_id).await {
+            if index_id == key.index_id {
+                let is_segment = |(path, size_bytes): &&(String, u64)| {
+                    LogPosition::parse_path(path).is_some() && !is_seal_size(*size_bytes)
+                };
+                segment_count += log.objects.iter().filter(is_segment).count();
+            }
             // An unreadable manifest may be the only one that records the end.
             let has_seal = log
                 .objects
@@ -125,6 +142,8 @@ pub(super) async fn collect_shared_logs(
             }
         }
     }
+    state.shared_logs.lock().has_live_segments =
+        segment_count > garbage_paths.len() - previous_garbage_count;
     remove_due_sections(host, state, section_counts, &roots.log_starts).await;
     Ok(sealed_logs)
 }
