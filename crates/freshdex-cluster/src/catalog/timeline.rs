@@ -5,6 +5,9 @@
 //! 1. A clock is wrong if it contradicts one that agrees with the store's clock. Its spans get the store's times, or none.
 //! 2. Every other clock defines the time of its span. Without a contradiction, the store's clock has no effect.
 //! 3. A time is converted only if no timestamp that may precede it follows one that may succeed it.
+//!
+//! A span without a measurement, such as one from cluster version 4, ends before the next one starts, unless that one
+//! contradicts it. It may then have lasted until a later clock has shown the end of its range of the cluster clock.
 
 use std::collections::BTreeSet;
 
@@ -34,6 +37,11 @@ struct Span {
 impl Span {
     fn get_wall_end(&self) -> i64 {
         self.wall_micros + self.measured_micros
+    }
+
+    /// Returns the wall time at the end if the cluster clock has skipped nothing.
+    fn get_unskipped_wall_end(&self) -> i64 {
+        (self.wall_micros).saturating_add(self.end_micros - self.start_micros)
     }
 
     fn agrees_with_store(&self) -> bool {
@@ -146,11 +154,26 @@ impl Timeline {
         }
     }
 
+    /// Returns the wall time until which the span at `position` may have lasted, or the outage after it.
+    fn find_max_wall_end(&self, position: usize) -> i64 {
+        let (span, later_spans) = (&self.spans[position], &self.spans[position + 1..]);
+        let Some(next) = later_spans.first() else {
+            return span.get_wall_end();
+        };
+        if span.measured_micros > 0 || next.wall_micros + 2 * TOLERANCE_MICROS >= span.wall_micros {
+            return span.get_wall_end().max(next.wall_micros);
+        }
+        let wall_end = span.get_unskipped_wall_end();
+        let successor =
+            (later_spans.iter()).find(|later| later.get_unskipped_wall_end() >= wall_end);
+        successor.map_or(wall_end, |later| later.wall_micros.max(wall_end))
+    }
+
     /// Returns the lowest value of the cluster clock that may succeed `wall_micros`.
     fn find_lower_bound(&self, wall_micros: i64) -> i64 {
-        let is_passed =
-            |pair: &&[Span]| pair[0].get_wall_end().max(pair[1].wall_micros) <= wall_micros;
-        match (self.spans).get(self.spans.windows(2).take_while(is_passed).count()) {
+        let is_passed = |position: &usize| self.find_max_wall_end(*position) <= wall_micros;
+        let positions = 0..self.spans.len().saturating_sub(1);
+        match self.spans.get(positions.take_while(is_passed).count()) {
             Some(span)
                 if wall_micros < span.wall_micros && span.start_micros > self.start_micros =>
             {
@@ -178,6 +201,8 @@ impl Timeline {
             return Ok(Timestamp::end_of_micros(micros.max(0) as u64));
         }
         let edges = (self.spans.iter()).flat_map(|span| [span.wall_micros, span.get_wall_end()]);
+        let edges =
+            edges.chain((0..self.spans.len()).map(|position| self.find_max_wall_end(position)));
         let offsets = [-TOLERANCE_MICROS, TOLERANCE_MICROS];
         // A request has whole milliseconds.
         let list_neighbors = |micros: i64| [-1, 0, 1].map(|step| (micros / 1000 + step) * 1000);

@@ -180,6 +180,50 @@ fn time_that_two_clocks_have_shown_is_refused_without_the_store() {
     );
 }
 
+/// Returns a timeline as of cluster version 4, from pairs of a wall time and a cluster time in seconds.
+fn create_unmeasured_timeline(readings: &[(u64, u64)]) -> Timeline {
+    let mut wall_clock = WallClock::default();
+    for (wall_seconds, cluster_seconds) in readings {
+        wall_clock.add_reading(ClockReading {
+            wall_micros: wall_seconds * 1_000_000,
+            cluster_micros: cluster_seconds * 1_000_000,
+        });
+    }
+    Timeline::new(&wall_clock, &MeasuredTime::default())
+}
+
+#[test]
+fn contradicted_span_without_measurement_is_refused_with_its_outage() {
+    // The second clock is 600 s behind, and starts after an outage of about 30 s.
+    let timeline = create_unmeasured_timeline(&[(1000, 1000), (450, 1020), (1060, 1060)]);
+    let nearest = || AmbiguousTime {
+        earlier_micros: Some(450_499_000),
+        later_micros: Some(1_059_500_000),
+    };
+    for seconds in [1005, 1030, 1055] {
+        assert_eq!(
+            timeline.convert_to_timestamp(seconds * 1_000_000),
+            Err(nearest())
+        );
+    }
+    assert_eq!(
+        timeline.convert_to_timestamp(1_061_000_000),
+        Ok(Timestamp::end_of_micros(1_061_000_000))
+    );
+}
+
+#[test]
+fn time_after_a_contradicted_span_without_measurement_is_converted() {
+    // The first clock is 600 s ahead for at most 20 s, and the second one keeps running.
+    let timeline = create_unmeasured_timeline(&[(1600, 1600), (1015, 1620)]);
+    let nearest = timeline.convert_to_timestamp(1_610_000_000).unwrap_err();
+    assert_eq!(nearest.later_micros, Some(1_619_500_000));
+    assert_eq!(
+        timeline.convert_to_timestamp(1_621_000_000),
+        Ok(Timestamp::end_of_micros(2_226_000_000))
+    );
+}
+
 #[test]
 fn skipped_timestamp_has_the_wall_time_of_the_next_span() {
     let mut wall_clock = WallClock::default();
