@@ -22,7 +22,7 @@ const CONCURRENT_CHUNKS_PER_FILE: usize = 2;
 pub(crate) struct CopyProgress {
     /// The objects that were read, in either store.
     read_paths: Mutex<BTreeSet<String>>,
-    /// By directory in the target, whether the file of an earlier snapshot has its checksum.
+    /// By directory in the target, whether the file there has its checksum.
     verdicts: Mutex<BTreeMap<String, bool>>,
     last_time: Mutex<Time>,
 }
@@ -155,7 +155,7 @@ impl<'a> Copier<'a> {
             Ok(()) => true,
             Err(error) if error.kind == ErrorKind::DeadlineExceeded => return Err(error),
             Err(error) => {
-                tracing::error!(%error, "an earlier snapshot has a damaged file; copying it again");
+                tracing::error!(%error, "an earlier copy of a file is damaged; copying it again");
                 false
             }
         };
@@ -163,9 +163,9 @@ impl<'a> Copier<'a> {
         Ok(is_intact)
     }
 
-    /// Writes the last chunk only after it has verified the file, so a complete copy is intact.
+    /// An existing copy is verified, because a failed attempt may have written chunks of a file with a wrong checksum.
     pub async fn copy_file(&self, file: &FileReference, from: &str, to: &str) -> Result<()> {
-        if self.has_all_chunks(file, to) {
+        if self.has_intact_copy(file, to).await? {
             return Ok(());
         }
         let write_chunk = |(number, content, permit): (usize, Bytes, SemaphorePermit<'a>)| async move {
@@ -173,7 +173,9 @@ impl<'a> Copier<'a> {
             (self.target.put_object(&format!("{to}/{number}"), content)).await
         };
         let chunks = self.read_file((self.source, &self.source_rate), file, from);
-        (chunks.try_for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, write_chunk)).await
+        (chunks.try_for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, write_chunk)).await?;
+        self.progress.verdicts.lock().insert(to.to_owned(), true);
+        Ok(())
     }
 
     /// Copies a single object of `size_bytes`, unless `verify_content` fails.
