@@ -70,10 +70,22 @@ pub(crate) struct Deletion {
     pub snapshot_ids: Vec<u64>,
 }
 
+/// A copy of a repository has the same snapshot ids, so an id identifies a snapshot only together with a URL.
+fn is_same_repository(left_url: &str, right_url: &str) -> bool {
+    let [left, right] =
+        [left_url, right_url].map(|url| url.split('/').filter(|segment| !segment.is_empty()));
+    left.eq(right)
+}
+
 impl Deletions {
-    pub(crate) fn list_snapshot_ids(&self) -> Vec<u64> {
-        let ids = self.pending.values().flat_map(|other| &other.snapshot_ids);
-        ids.copied().collect()
+    /// Returns the snapshots that are being deleted from the repository at `url`.
+    pub(crate) fn list_snapshot_ids(&self, url: &str) -> Vec<u64> {
+        let deletions =
+            (self.pending.values()).filter(|other| is_same_repository(&other.location.url, url));
+        deletions
+            .flat_map(|other| &other.snapshot_ids)
+            .copied()
+            .collect()
     }
 }
 
@@ -224,6 +236,17 @@ impl Retention {
             .filter(move |snapshot| snapshot.repository_name.as_deref() == Some(repository_name))
     }
 
+    /// Removes the running and failed snapshots that `deletion` names, except those of a repository at another URL.
+    pub(crate) fn remove_deleted_snapshots(&mut self, deletion: &Deletion) {
+        self.snapshots.retain(|id, snapshot| {
+            let location = (snapshot.repository_name.as_ref())
+                .and_then(|name| self.repositories.get(name)?.location.as_ref());
+            !deletion.snapshot_ids.contains(id)
+                || location
+                    .is_some_and(|other| !is_same_repository(&other.url, &deletion.location.url))
+        });
+    }
+
     pub(crate) fn find_window(&self, index_id: IndexId) -> Option<&Window> {
         self.indexes.get(&index_id)?.window.as_ref()
     }
@@ -236,12 +259,19 @@ impl Retention {
         self.indexes.get(&index_id)?.restore.as_ref()
     }
 
-    /// Returns the indexes with an unfinished restore from one of `snapshot_ids` in a repository with a location.
-    pub(crate) fn list_restores_from(&self, snapshot_ids: &[u64]) -> impl Iterator<Item = IndexId> {
+    /// Returns the indexes with an unfinished restore from one of `snapshot_ids` in the repository at `url`.
+    pub(crate) fn list_restores_from(
+        &self,
+        url: &str,
+        snapshot_ids: &[u64],
+    ) -> impl Iterator<Item = IndexId> {
         (self.indexes.iter()).filter_map(|(index_id, index)| match &index.restore {
-            Some(RestoreSource::Repository { snapshot_id, .. }) => {
-                snapshot_ids.contains(snapshot_id).then_some(*index_id)
-            }
+            Some(RestoreSource::Repository {
+                location,
+                snapshot_id,
+                ..
+            }) => (snapshot_ids.contains(snapshot_id) && is_same_repository(&location.url, url))
+                .then_some(*index_id),
             _ => None,
         })
     }
@@ -294,9 +324,9 @@ impl Retention {
 }
 
 impl ClusterState {
-    /// Fails if a restore needs one of `snapshot_ids`.
-    pub(crate) fn check_snapshots_unused(&self, snapshot_ids: &[u64]) -> Result<()> {
-        let mut index_ids = self.retention.list_restores_from(snapshot_ids);
+    /// Fails if a restore needs one of `snapshot_ids` in the repository at `url`.
+    pub(crate) fn check_snapshots_unused(&self, url: &str, snapshot_ids: &[u64]) -> Result<()> {
+        let mut index_ids = self.retention.list_restores_from(url, snapshot_ids);
         match index_ids.find_map(|id| self.indexes.get(&id)) {
             Some(index) => Err(Error::invalid_request(format!(
                 "index [{}] is being restored from the snapshot",

@@ -91,9 +91,10 @@ impl Coordinator {
             RetentionChange::RetireIndex(index_id) => self.remove_index(index_id),
             RetentionChange::DeleteHistory(index_name) => self.delete_history(&index_name)?,
             RetentionChange::StartDeletion(deletion) => {
-                self.state.check_snapshots_unused(&deletion.snapshot_ids)?;
+                (self.state)
+                    .check_snapshots_unused(&deletion.location.url, &deletion.snapshot_ids)?;
                 let retention = self.edit_retention();
-                (retention.snapshots).retain(|id, _| !deletion.snapshot_ids.contains(id));
+                retention.remove_deleted_snapshots(&deletion);
                 retention.deletions.pending.insert(token, deletion);
             }
             RetentionChange::FinishDeletion(start_token) => {
@@ -107,7 +108,11 @@ impl Coordinator {
                 finished_deletion_count,
                 max_timestamp,
             } => {
-                self.check_deletions(snapshot_id, finished_deletion_count)?;
+                for index in &indexes {
+                    if let RestoreSource::Repository { location, .. } = &index.source {
+                        self.check_deletions(&location.url, snapshot_id, finished_deletion_count)?;
+                    }
+                }
                 // The history of a restored index must start above the timestamps that it inherits.
                 context.observe_clock(max_timestamp.to_micros() + 1);
                 self.clock_timestamp = context.read_clock_timestamp();
@@ -300,9 +305,9 @@ impl Coordinator {
     }
 
     /// Fails if a deletion may have removed the snapshot since the catalog had `finished_count`.
-    fn check_deletions(&self, snapshot_id: u64, finished_count: u64) -> Result<()> {
+    fn check_deletions(&self, url: &str, snapshot_id: u64, finished_count: u64) -> Result<()> {
         let deletions = &self.state.retention.deletions;
-        if deletions.list_snapshot_ids().contains(&snapshot_id) {
+        if deletions.list_snapshot_ids(url).contains(&snapshot_id) {
             let message = "another request is deleting the snapshot";
             return Err(Error::new(ErrorKind::SnapshotNotFound, message));
         }

@@ -246,7 +246,7 @@ impl Gateway {
             let definition = index.definitions[&pin.definition_version].clone();
             (descriptor.indexes).insert(definition.name.clone(), (definition, images));
         }
-        let deleted_ids = retention.deletions.list_snapshot_ids();
+        let deleted_ids = retention.deletions.list_snapshot_ids(repository.get_url());
         (repository.store_snapshot(&snapshot.description, &descriptor, &deleted_ids, progress))
             .await?;
         let change = RetentionChange::DeleteSnapshots(vec![snapshot_id]);

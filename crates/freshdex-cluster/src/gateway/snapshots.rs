@@ -378,7 +378,10 @@ impl SnapshotService for Gateway {
                 .map(|snapshot| (snapshot.description.id, snapshot.description.clone())),
         );
         if let Some(repository) = self.find_external_repository(&state, repository_name)? {
-            let deleted_ids = state.retention.deletions.list_snapshot_ids();
+            let deleted_ids = state
+                .retention
+                .deletions
+                .list_snapshot_ids(repository.get_url());
             for stored in
                 (self.call_repository(async move { repository.list_snapshots().await })).await?
             {
@@ -402,12 +405,16 @@ impl SnapshotService for Gateway {
         let Some(location) = &state.retention.find_repository(repository_name)?.location else {
             return self.change_retention(change).await.map(drop);
         };
-        for index_id in Vec::from_iter(state.retention.list_restores_from(&snapshot_ids)) {
+        for index_id in Vec::from_iter(
+            state
+                .retention
+                .list_restores_from(&location.url, &snapshot_ids),
+        ) {
             if let Some(index) = state.indexes.get(&index_id) {
                 self.await_restore_end(&index.index).await;
             }
         }
-        (self.endpoint.state.load()).check_snapshots_unused(&snapshot_ids)?;
+        (self.endpoint.state.load()).check_snapshots_unused(&location.url, &snapshot_ids)?;
         if state.get_cluster_version() >= ClusterVersion::V5 {
             change = RetentionChange::StartDeletion(Deletion {
                 location: location.clone(),

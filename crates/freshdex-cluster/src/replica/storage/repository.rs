@@ -111,8 +111,13 @@ impl CopyResources {
 
     /// Drops the descriptors that no restore of `state` needs.
     pub(crate) fn release_descriptors(&self, state: &ClusterState) {
-        (self.descriptors.lock())
-            .retain(|(_, id), _| state.retention.list_restores_from(&[*id]).next().is_some());
+        (self.descriptors.lock()).retain(|(url, id), _| {
+            state
+                .retention
+                .list_restores_from(url, &[*id])
+                .next()
+                .is_some()
+        });
     }
 }
 
@@ -146,6 +151,10 @@ impl ReplicaHost {
 }
 
 impl ExternalRepository {
+    pub(crate) fn get_url(&self) -> &str {
+        &self.location.url
+    }
+
     async fn read_index(&self) -> Result<(RepositoryIndex, Option<UpdateVersion>)> {
         let stored = self.store.get_record(INDEX_PATH).await?;
         let (index, version) = stored.map(|stored| (stored.value, stored.version)).unzip();
