@@ -50,5 +50,6 @@ Where a node sees that a request with the first id may skip a page, it prevents 
 |---|---|
 | The client has closed the connection, or its sending side | 503, and the scroll does not move |
 | The scroll's node is paused | The request waits, and returns the second page or 404. A pause that begins while it is forwarded, and outlasts the client's timeout, counts as a lost response |
+| The request arrives while an earlier one still waits for a shard | Both get the same page |
 | The scroll has exactly two pages, the second was sent on a persistent connection, and the id comes again on a new one | 404 in place of the empty page |
 | The connection fails before the node has written the whole page to it | The scroll ends, so later requests get 404, unless that page was empty |

@@ -40,6 +40,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
 - [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
 - [A delete by query on a full cache blocked its own deletes](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
+- [With many shards, a deleted clone kept its source's purged values](0.4.0/deleted-clone-keeps-source-files.md)
 - [Deleting an index with a history did not cancel its restore](0.4.0/deleted-index-keeps-restoring.md)
 - [A retained deleted index stopped the collection of later ones](0.4.0/deleted-index-never-collected.md)
 - [Deleting a running snapshot left its files in the repository](0.4.0/deleted-snapshot-leaves-files.md)
@@ -59,7 +60,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
 - [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
 - [An export's column of a `nested` field had only the first child](0.4.0/export-keeps-first-nested-child.md)
-- [An ordinary facet got 429 on an idle node](0.4.0/facet-refusal.md)
+- [An ordinary facet gets 429 on an idle node (open)](0.4.0/facet-refusal.md)
 - [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
 - [A failed rebuild kept a deleted row's key and value](0.4.0/failed-rebuild-keeps-deleted-value.md)
 - [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
@@ -75,6 +76,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A fuzzy search gets 429 on a node at 60% of its memory (open)](0.4.0/fuzzy-refusal.md)
 - [Searches exhaust a node's memory between their reads of shards (open in part)](0.4.0/gateway-memory.md)
 - [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
+- [A history kept a purged value for up to twice its retention](0.4.0/history-keeps-value-twice-as-long.md)
 - [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
 - [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
 - [With one red shard, an idle shard made the whole history unrestorable](0.4.0/idle-shard-blocks-restore.md)
@@ -86,6 +88,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`match` of several words misses rows under a second-level `include_in_parent`](0.4.0/included-text-misses-words.md)
 - [A phrase prefix misses rows despite `index_prefixes`](0.4.0/index-prefixes-ignored.md)
 - [`inner_hits` exhausted a node's memory](0.4.0/inner-hits-oom.md)
+- [`inspect` skipped the snapshots of a deleted or split index](0.4.0/inspect-skips-retained-indexes.md)
 - [An isolated node kept serving a point in time of a deleted index](0.4.0/isolated-node-serves-deleted-point-in-time.md)
 - [One bulk that exceeded the free space stopped all writes and deletes](0.4.0/large-bulk-exceeds-cache-forever.md)
 - [The last key of the key file could not be revoked](0.4.0/last-removed-key-stays-valid.md)
@@ -113,10 +116,12 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
 - [The phrase suggester's correction depends on the order of writes](0.4.0/phrase-suggester-samples-rows.md)
 - [The results of `percentiles_bucket` and `max_bucket` exhausted a node's memory](0.4.0/pipeline-results-oom.md)
+- [A plain bulk of 4.5 MB was applied in part, and elasticdump dropped rows](0.4.0/plain-bulk-applied-in-part.md)
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
 - [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
 - [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
+- [After a split, a purge returned 200 and kept the deleted row](0.4.0/purge-after-split-keeps-row.md)
 - [A purge kept a replaced value after a cancelled rebuild](0.4.0/purge-keeps-retired-value.md)
 - [A purge keeps a replaced value if another rebuild follows a cancelled one (open)](0.4.0/purge-skips-retired-value.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
@@ -132,6 +137,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A completed rebuild left out a field that was added during its first pass](0.4.0/rebuild-skips-field-added-meanwhile.md)
 - [Each rebuild kept its synonyms in memory for good](0.4.0/rebuilds-grow-definition-oom.md)
 - [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
+- [Bulks to a red index stalled the bulks to healthy indexes](0.4.0/red-index-blocks-other-indexes.md)
 - [`_reindex` with `op_type: create` deleted an existing row](0.4.0/reindex-create-deletes-existing-row.md)
 - [`_reindex` into n-grams failed on its own batch size](0.4.0/reindex-exceeds-bulk-analysis-limit.md)
 - [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
@@ -156,6 +162,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restore to a time in an outage omits writes if a clock that was ahead had shown that time](0.4.0/restore-to-outage-uses-fast-clock.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
 - [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
+- [`helpers.scan` returned 200 of 600 rows after a pause](0.4.0/scan-ends-early-after-pause.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
 - [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)
 - [Scripts stored other values than Painless for subnormal numbers and surrogate halves](0.4.0/script-extreme-values-differ.md)
@@ -173,6 +180,8 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A search of many indexes kept one parsed request per index](0.4.0/several-indexes-oom.md)
 - [A bulk of large n-gram documents exhausted a node with many shards](0.4.0/sharded-ngram-bulk-crash-loop.md)
 - [A guarded script failed on a row that does not match](0.4.0/shared-facet-script-loses-guard.md)
+- [A shared log kept deleted rows for up to a day on a node with many replicas](0.4.0/shared-log-keeps-deleted-rows.md)
+- [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
 - [Seven small wrong answers](0.4.0/small-wrong-answers.md)
@@ -189,6 +198,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A standby needed twice its shard's space, and never recovered](0.4.0/standby-cannot-adopt-merge.md)
 - [An owner that starved while it installed a manifest kept its shard](0.4.0/starved-installation-keeps-owner.md)
 - [Four faults of the status page](0.4.0/status-page-misleads.md)
+- [A store stall used up `gc_deletes`](0.4.0/store-stall-expires-delete.md)
 - [A template silently drops `norms: false`](0.4.0/template-drops-norms.md)
 - [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
 - [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
@@ -202,6 +212,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [During an upgrade, a script that copies a map of `params` got 400](0.4.0/upgrade-guard-refusal.md)
 - [After the upgrade, a search for a year as a number missed the rows that 0.3.0 found](0.4.0/upgrade-hides-year-number-rows.md)
 - [After an upgrade from cluster version 2, untouched rows start to match](0.4.0/upgrade-repair-changes-matches.md)
+- [Two repairs in the changelog repaired nothing](0.4.0/upgrade-repairs-without-effect.md)
 - [Wildcards selected closed indexes](0.4.0/wildcard-changes-closed-indexes.md)
 - [Writes committed after a change of the definition had returned](0.4.0/write-commits-after-block-returns.md)
 - [A year as a JSON number deleted the wrong rows](0.4.0/year-number-deletes-all-rows.md)

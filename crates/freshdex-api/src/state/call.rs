@@ -1,7 +1,5 @@
 //! The requests that run in the process that holds a context.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,15 +13,13 @@ use serde_json::{Value, json};
 
 use super::Api;
 use super::point_in_time::{list_points_in_time, search_point_in_time};
-use super::scroll::read_scroll_page;
+use super::scroll::{allocate_request_id, read_scroll_page};
 use super::{ContextId, FirstIdRequest, PageRequest};
 use crate::error::{ApiError, add_error_header};
 use crate::index_permission::IndexPermission;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
 
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(0);
 
 /// An id of `None` selects all. The calls that close or list contexts answer with a JSON array.
 #[derive(Clone, Serialize, Deserialize)]
@@ -192,7 +188,7 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
         Call::Restricted(permission, call) => {
             return Box::pin(permission.run_request(serve_call(api, *call))).await;
         }
-        Call::AllocateRequestId => json!(NEXT_REQUEST_ID.fetch_add(1, Relaxed)),
+        Call::AllocateRequestId => json!(allocate_request_id()),
         Call::CloseScrolls(id) => format_ids(contexts.scrolls.remove_contexts(id)),
         Call::ClosePointsInTime(id) => format_ids(contexts.points_in_time.remove_contexts(id)),
         Call::ListPointsInTime => list_points_in_time(api),

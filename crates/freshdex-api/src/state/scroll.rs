@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use freshdex_core::ErrorKind;
@@ -70,6 +71,11 @@ pub struct FirstIdRequest {
     pub is_connection_reused: bool,
 }
 
+pub(super) fn allocate_request_id() -> u64 {
+    static NEXT_REQUEST_ID: AtomicU64 = AtomicU64::new(0);
+    NEXT_REQUEST_ID.fetch_add(1, Relaxed)
+}
+
 pub struct ScrollContext {
     index: Index,
     pub pinned: Arc<dyn PinnedIndex>,
@@ -84,6 +90,8 @@ pub struct ScrollContext {
     page_number: u64,
     /// The size of that page, once it was returned.
     returned_hit_count: Option<usize>,
+    /// The requests with a lower id began before that page was returned.
+    return_request_id: u64,
     has_repeated_first_id: bool,
     /// The latest one.
     first_id_request: Option<FirstIdRequest>,
@@ -124,6 +132,7 @@ impl ScrollContext {
             summary,
             page_number: 0,
             returned_hit_count: None,
+            return_request_id: 0,
             has_repeated_first_id: false,
             first_id_request: None,
             has_reconnected: false,
@@ -163,6 +172,10 @@ impl ScrollContext {
             let mut error = ApiError::illegal_argument("the scroll has served a later request");
             error.status = StatusCode::CONFLICT;
             return Err(error);
+        }
+        // The client sent this request without having the page, so it has abandoned the request that got the page.
+        if request.request_id < self.return_request_id {
+            self.returned_hit_count = None;
         }
         // Beyond the page that the first id names, the client keeps that id, and must get the empty page on any connection.
         let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
@@ -255,7 +268,9 @@ impl ScrollContext {
             .push_raw("}");
         let mut response = output.into_response(StatusCode::OK);
         reserve_response(&api.response_budget, &mut response)?;
-        self.returned_hit_count = Some(hit_count);
+        if self.returned_hit_count.replace(hit_count).is_none() {
+            self.return_request_id = allocate_request_id();
+        }
         Ok(response)
     }
 }

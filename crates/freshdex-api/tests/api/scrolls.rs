@@ -294,12 +294,41 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
 }
 
 #[tokio::test]
+async fn request_that_began_before_a_page_was_returned_gets_that_page() {
+    const READ_NEXT_PAGE: u32 = 7;
+    const ALLOCATE_REQUEST_ID: u32 = 8;
+    let (server, request_line) = open_scroll_with_keys(&["a", "b", "c"]).await;
+    let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
+    let send_call = async |call: Vec<u8>| {
+        let reply = server.lock_state().call_handler.as_ref().unwrap()(call.into());
+        let (_, body): (u16, Vec<u8>) = postcard::from_bytes(&reply.await.unwrap()).unwrap();
+        serde_json::from_slice::<Value>(&body).unwrap()
+    };
+    let mut keys = Vec::new();
+    for overlapping_count in [3, 1] {
+        let mut request_ids = Vec::new();
+        for _ in 0..overlapping_count {
+            let reply = send_call(postcard::to_stdvec(&ALLOCATE_REQUEST_ID).unwrap()).await;
+            request_ids.push(reply.as_u64().unwrap());
+        }
+        for request_id in request_ids {
+            let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
+            let call = (READ_NEXT_PAGE, page_request, (request_id, false));
+            let page = send_call(postcard::to_stdvec(&call).unwrap()).await;
+            keys.push(page["hits"]["hits"][0]["_id"].clone());
+        }
+    }
+    assert_eq!(keys, ["b", "b", "b", "c"]);
+}
+
+#[tokio::test]
 async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
     const READ_NEXT_PAGE: u32 = 7;
     let (server, request_line) = open_scroll().await;
     let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
     let mut pages = Vec::new();
-    for request_id in [5_u64, 5, 4, 5, 6, 5] {
+    // The ids follow those that the process has allocated, so each request begins after the previous page.
+    for request_id in [5_u64, 5, 4, 5, 6, 5].map(|id| id + (1 << 40)) {
         let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
         let call =
             postcard::to_stdvec(&(READ_NEXT_PAGE, page_request, (request_id, true))).unwrap();
