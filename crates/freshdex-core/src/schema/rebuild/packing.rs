@@ -25,7 +25,7 @@ type Parts = (Option<(String, AnalysisSettings)>, Option<AnalysisSettings>);
 /// The index of a change, and a range of bytes in its [`PackedParts::text`].
 type Segment = (usize, usize, usize);
 
-/// The JSON text of the [`Parts`] of a replacement, whose own members are then empty. Needs cluster version 5.
+/// The JSON text of the `Parts` of a replacement, whose own members are then empty. Needs cluster version 5.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedParts {
     /// The pieces that no earlier change has.
