@@ -34,6 +34,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Acknowledged completions exhausted the memory at every start](0.4.0/completion-contexts-crash-loop.md)
 - [A completion ignores the position of a leading stop word](0.4.0/completion-drops-leading-gap.md)
 - [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
+- [Concurrent documents for n-grams exhaust a node's memory before their refusal (open)](0.4.0/concurrent-analysis.md)
 - [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
@@ -61,12 +62,14 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
 - [An export's column of a `nested` field had only the first child](0.4.0/export-keeps-first-nested-child.md)
 - [An ordinary facet gets 429 on an idle node (open)](0.4.0/facet-refusal.md)
+- [A failed `if_seq_no` hides a bulk's cost, so it is applied in part or exhausts the memory (open)](0.4.0/failed-condition.md)
 - [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
 - [A failed rebuild kept a deleted row's key and value](0.4.0/failed-rebuild-keeps-deleted-value.md)
 - [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
 - [A rebuild changed the spelling of dotted keys](0.4.0/failed-rebuild-rewrites-dotted-keys.md)
 - [After one search had failed, later sorted searches omitted rows](0.4.0/failed-search-poisons-match-cache.md)
 - [Deleting a failed snapshot deleted another cluster's snapshot of that name](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
+- [A `boolean` still scores 1 under `min_score` in some filters (open)](0.4.0/filtered-scores.md)
 - [A fold during a rebuild into `date` rewrote a year in `_source`](0.4.0/fold-during-rebuild-alters-year.md)
 - [A fold during a rebuild dropped rows from the sort index](0.4.0/fold-during-rebuild-drops-sort-index-entry.md)
 - [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
@@ -111,6 +114,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
 - [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
+- [A bulk of plain patches is applied in part after scripts have changed its rows' children (open)](0.4.0/patched-children.md)
 - [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
 - [pgsync lost the changes made during a write block](0.4.0/pgsync-loses-changes-during-write-block.md)
 - [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
@@ -120,6 +124,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
 - [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
 - [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
+- [A phrase prefix under `index_prefixes` ranks by words outside of the phrase (open)](0.4.0/prefix-ranking.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
 - [After a split, a purge returned 200 and kept the deleted row](0.4.0/purge-after-split-keeps-row.md)
 - [A purge kept a replaced value after a cancelled rebuild](0.4.0/purge-keeps-retired-value.md)
@@ -138,6 +143,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Each rebuild kept its synonyms in memory for good](0.4.0/rebuilds-grow-definition-oom.md)
 - [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
 - [Bulks to a red index stalled the bulks to healthy indexes](0.4.0/red-index-blocks-other-indexes.md)
+- [A default bulk of `search_as_you_type` text gets 413 although it fits (open)](0.4.0/refused-chunk.md)
 - [`_reindex` with `op_type: create` deleted an existing row](0.4.0/reindex-create-deletes-existing-row.md)
 - [`_reindex` into n-grams failed on its own batch size](0.4.0/reindex-exceeds-bulk-analysis-limit.md)
 - [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
@@ -203,9 +209,12 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
 - [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
 - [A limited key was refused its own index and alias](0.4.0/tenant-key-refused-own-index.md)
+- [Leads of the clients, core and operator's tools testers](0.4.0/tester-leads.md)
 - [`top_hits` ignores `rescore`](0.4.0/top-hits-ignores-rescore.md)
 - [The tries of fuzzy words and the codes of filtered `knn` counted toward no limit](0.4.0/tries-and-codes-count-toward-no-limit.md)
+- [A bulk of unique terms exhausts a node's memory, again at its replay (open)](0.4.0/unique-terms.md)
 - [Which events no node can prevent](0.4.0/unpreventable-events.md)
+- [One bulk still blocks a small cache, and then even deletes get 429 (open)](0.4.0/unreserved-space.md)
 - [`_update_by_query` cannot replace a `geo_point` or `completion` object](0.4.0/update-by-query-refuses-point-object.md)
 - [During an upgrade, four kinds of scripts stored another value than Painless](0.4.0/upgrade-guard-accepts-differing-scripts.md)
 - [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
