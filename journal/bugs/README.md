@@ -36,6 +36,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
 - [Concurrent documents for n-grams exhaust a node's memory before their refusal (open)](0.4.0/concurrent-analysis.md)
 - [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
+- [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
 - [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
@@ -149,6 +150,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
 - [A replaced coordinator confirmed a segment in the place of a lost seal](0.4.0/rejected-coordinator-loses-write.md)
 - [A node kept a token that the store rejected](0.4.0/rejected_token_not_renewed.md)
+- [A clock that was behind added later writes to a restore of a history from 0.3.0](0.4.0/released-clock-readings.md)
 - [A repeated change of an alias did not wait for its former write index](0.4.0/repeated-alias-change-skips-barrier.md)
 - [A cluster with another list of endpoints deleted objects of a shared repository](0.4.0/repository-endpoints.md)
 - [A backup went into the cluster's own bucket](0.4.0/repository_ignores_bucket.md)
@@ -167,6 +169,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
 - [A restore to a time in an outage omits writes if a clock that was ahead had shown that time](0.4.0/restore-to-outage-uses-fast-clock.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
+- [A resumed snapshot reported SUCCESS with a corrupt chunk](0.4.0/resumed-copy.md)
 - [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
 - [`helpers.scan` returned 200 of 600 rows after a pause](0.4.0/scan-ends-early-after-pause.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
@@ -189,6 +192,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A shared log kept deleted rows for up to a day on a node with many replicas](0.4.0/shared-log-keeps-deleted-rows.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
+- [A few errors make a restore from a slow repository start over repeatedly (open)](0.4.0/slow-repository.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
 - [Seven small wrong answers](0.4.0/small-wrong-answers.md)
 - [A snapshot could not be deleted right after its restore](0.4.0/snapshot-deletion-refused-after-restore.md)
