@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
 use freshdex_simulation::catalog_changes::write_rows;
-use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::cluster::{NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
@@ -14,7 +15,7 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record};
-use crate::each_confirmation::run_directed;
+use crate::each_confirmation::{run_directed, run_directed_with_config};
 use crate::lease::create_replicated_topology;
 use crate::{Fixture, SECOND, Topology};
 
@@ -438,6 +439,23 @@ fn replaced_coordinator_with_a_stopped_clock_acknowledges_no_write_to_a_deleted_
 #[test]
 fn all_voters_with_stopped_clocks_acknowledge_no_write_to_a_deleted_index() {
     run_directed(SEED_COUNT, create_replicated_topology(5), async |fixture| {
+        ensure!(
+            !write_after_missed_deletion(fixture, true).await?,
+            "lost write: it was acknowledged in a deleted index"
+        );
+        Ok(())
+    });
+}
+
+/// The confirmation of an epoch also waits for the store, so this shows that the gateway's confirmation suffices.
+#[test]
+fn write_to_a_deleted_index_is_not_acknowledged_without_confirmed_epochs() {
+    let config = NodeConfig {
+        confirms_stored_segments: false,
+        ..create_node_config()
+    };
+    let topology = create_replicated_topology(5);
+    run_directed_with_config(4, topology, &config, async |fixture| {
         ensure!(
             !write_after_missed_deletion(fixture, true).await?,
             "lost write: it was acknowledged in a deleted index"

@@ -1,6 +1,7 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
 mod histories;
+mod history_start;
 mod jobs;
 mod transitions;
 mod verification;
