@@ -184,6 +184,26 @@ fn owner_that_has_not_learned_of_its_successor_votes_for_no_segment_in_place_of_
     });
 }
 
+/// The owner cannot read the remaining seals or its manifests either, so only the successor's silence prevents the vote.
+#[test]
+fn sealing_successor_confirms_no_segment_in_place_of_a_lost_seal() {
+    run_with_layouts(6, 3, &LAYOUTS[..2], async |fixture| {
+        let (owner, seal_index) = (&fixture.owner, fixture.seed as usize % 2);
+        let (cluster, machine) = (&fixture.workload.cluster, owner.process.machine);
+        let start_handover = || {
+            cluster.store.add_rule(2 * SECOND, move |request| {
+                let is_get = request.machine == machine && request.method == Method::Get;
+                (is_get && request.object_kind != ObjectKind::Lease).then_some(StoreFault::Hold)
+            });
+            fixture.start_unannounced_handover(2 * SECOND);
+        };
+        let seals = (fixture.lose_seals(owner, seal_index, SECOND * 3 / 2, start_handover)).await?;
+        cluster.kill_node(machine);
+        cluster.start_node(machine);
+        fixture.restore_seals(seals).await
+    });
+}
+
 /// Only the store can tell the two paused nodes that this run has a fault.
 #[test]
 fn coordinator_and_a_voter_with_stopped_clocks_vote_for_no_segment_in_place_of_a_lost_seal() {
