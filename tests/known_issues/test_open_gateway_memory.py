@@ -7,6 +7,8 @@ from servers import Json
 from test_read_memory import MemoryTestCase
 
 REQUEST_COUNT = 24
+# Whether one round exceeds the memory depends on how its requests overlap. The first one that does ends the test.
+MAX_ROUND_COUNT = 40
 USER_IDS = [f"{number:036}" for number in range(65_000)]
 
 
@@ -25,14 +27,15 @@ class PipelineTest(MemoryTestCase):
 
 
 class ConcurrentSearchTest(MemoryTestCase):
-    def check_concurrent_searches(self, body: Json) -> None:
+    def check_concurrent_searches(self, body: Json, round_count: int = MAX_ROUND_COUNT) -> None:
         rows = [
             {"brand": str(key % 200), "tags": [str((key + step * 25) % 500) for step in range(20)]}
             for key in range(20_000)
         ]
         self.create_index("shop", {"brand": "keyword", "tags": "keyword"}, rows, shard_count=8)
         with self.check_memory(), ThreadPoolExecutor(REQUEST_COUNT) as pool:
-            list(pool.map(lambda _: self.send_large_request("POST", "/shop/_search", body), range(REQUEST_COUNT)))
+            for _ in range(round_count):
+                list(pool.map(lambda _: self.send_large_request("POST", "/shop/_search", body), range(REQUEST_COUNT)))
 
     def create_top_hits(self) -> Json:
         return {
@@ -40,13 +43,14 @@ class ConcurrentSearchTest(MemoryTestCase):
         }
 
     def test_top_hits_fit_memory(self) -> None:
-        self.check_concurrent_searches(self.create_top_hits())
+        self.check_concurrent_searches(self.create_top_hits(), round_count=1)
 
     @expect_failure
     def test_rescored_top_hits_fit_memory(self) -> None:
         rescore = {"window_size": 1000, "query": {"rescore_query": {"term": {"brand": "1"}}}}
         self.check_concurrent_searches(self.create_top_hits() | {"rescore": rescore})
 
+    @expect_failure
     def test_named_clauses_fit_memory(self) -> None:
         clauses = [{"match_all": {"_name": str(number)}} for number in range(1000)]
         self.check_concurrent_searches({"size": 10_000, "_source": False, "query": {"bool": {"should": clauses}}})

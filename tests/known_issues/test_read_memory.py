@@ -32,6 +32,7 @@ class MemoryTestCase(NodeTestCase):
     """Each test has a node with `memory_mib`, which must answer or refuse a request within that memory."""
 
     memory_mib = MEMORY_MIB
+    max_mapped_kib = 0
 
     def setUp(self) -> None:
         self.node = self.enterContext(run_node([f"--memory-mib={self.memory_mib}", "--query-timeout=4m"]))
@@ -40,7 +41,9 @@ class MemoryTestCase(NodeTestCase):
         """Uses the kernel's high-water mark without mapped files, so that no peak between two calls is missed."""
         status = Path(f"/proc/{self.node.process.pid}/status").read_text()
         sizes_kib = {name: int(size) for name, size in re.findall(r"(\w+):\s+(\d+) kB", status)}
-        return sizes_kib["VmHWM"] - sizes_kib["RssFile"] > self.memory_mib << 10
+        # The mark keeps the files that a merge has unmapped since.
+        self.max_mapped_kib = max(self.max_mapped_kib, sizes_kib["RssFile"])
+        return max(sizes_kib["VmHWM"] - self.max_mapped_kib, sizes_kib["RssAnon"]) > self.memory_mib << 10
 
     @contextmanager
     def check_memory(self) -> Iterator[None]:
