@@ -36,6 +36,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
 - [Concurrent documents for n-grams exhaust a node's memory before their refusal (open)](0.4.0/concurrent-analysis.md)
 - [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
+- [Failed GETs on the coordinator stop writes for a minute (open)](0.4.0/coordinator-get-failures-stop-writes.md)
 - [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
@@ -192,6 +193,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A shared log kept deleted rows for up to a day on a node with many replicas](0.4.0/shared-log-keeps-deleted-rows.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
+- [Shards still move 15 s after a fault on a store with a limit per key (open)](0.4.0/slow-rebalancing-with-key-limit.md)
 - [A few errors make a restore from a slow repository start over repeatedly (open)](0.4.0/slow-repository.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
 - [Seven small wrong answers](0.4.0/small-wrong-answers.md)
