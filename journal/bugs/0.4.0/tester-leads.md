@@ -133,3 +133,13 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 - Two concurrent copy jobs of one cluster (a paused coordinator) with a deletion, which could give "resumed deleted snapshot" without a second cluster.
 - upgrade 1-7, 9, 11, 12; all of availability. They suggest delays or refusals, or are known.
 - SeaweedFS, shards above 40 MB, a copied store prefix, TLS and zones during an upgrade, quarantine files across releases.
+
+## The testers of the fixes
+
+- With steps of the wall clock by 25 s and 300 s, 24 s of a history got 400 as ambiguous. It showed in one run.
+- Files of a repository that answer 403 may fail every later snapshot.
+- A repeated `DELETE` of a failed snapshot may remove another cluster's snapshot of that name.
+- One row that gets 413 aborts an import despite `--max-errors`.
+- `cross_fields` scores a `boolean` differently from OpenSearch.
+- Both `test_deletes_succeed_after_a_bulk_that_exceeds_*` tests now have their bulk refused, so they reach no full cache. The memory tests that use `send_large_request` can pass by a 413.
+- The admission of bulks is untested under partitions, with mixed releases and with a small cache on a standby.
