@@ -25,7 +25,7 @@ use super::change::{Outcome, RowChange, classify_size};
 use super::group_cache::{CacheLookup, GroupCache};
 use super::read_cost::{ChargedGroups, ReadRate};
 use super::stored_row::StoredRow;
-use crate::layout::{FamilyId, MAX_JSON_BYTES_PER_BYTE, MAX_SMALL_GROUP_BYTES};
+use crate::layout::{FamilyId, FieldTarget, MAX_JSON_BYTES_PER_BYTE, MAX_SMALL_GROUP_BYTES};
 use crate::read::SourceMember;
 use crate::stored::{Delta, SourceSize};
 
@@ -471,10 +471,10 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             .get_required_mirrors()
             .map(|[_, next_id]| next_id);
         (next_field.zip(self.row.row_id)).is_some_and(|(field_id, row_id)| {
-            let column = self
-                .row
-                .view
-                .get_attribute(layout.get_attribute_id(field_id));
+            let FieldTarget::Attribute(attribute_id) = layout.get_field(field_id).target else {
+                return false;
+            };
+            let column = self.row.view.get_attribute(attribute_id);
             may_read_as_year(schema.get_field(field_id), value, SemanticsVersion::V5)
                 && (column.get_values(row_id).iter())
                     .any(|&cell| SourceValue::Integer(cell) != value)
