@@ -68,8 +68,9 @@ impl Fixture {
 }
 
 /// The coordinator restarts in even seeds. After its last acknowledgement, a handover takes two PUTs of up to 80 ms.
+/// The next write takes a third, and then the confirmation of its epoch.
 #[test]
-fn restart_after_a_drain_pauses_writes_for_at_most_250_ms() {
+fn restart_after_a_drain_pauses_writes_for_at_most_250_ms_and_a_confirmation() {
     run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
         let (cluster, coordinator) = (&fixture.workload.cluster, fixture.find_coordinator());
         let machine = match fixture.seed.is_multiple_of(2) {
@@ -87,7 +88,8 @@ fn restart_after_a_drain_pauses_writes_for_at_most_250_ms() {
             fixture.count_assigned_shards(machine).await? == 2,
             "the node did not get its shards back"
         );
-        ensure!(pause <= 250 * MILLISECOND, "writes paused for {pause:?}");
+        let max_pause = 250 * MILLISECOND + crate::MAX_CONFIRMATION_LATENCY;
+        ensure!(pause <= max_pause, "writes paused for {pause:?}");
         Ok(())
     });
 }
