@@ -40,7 +40,9 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
+- [`export --skip-red-shards` saves nothing of an index that was restored from a damaged snapshot (open)](0.4.0/damaged-restore-export.md)
 - [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
+- [A stall of `cluster/state` still uses up `gc_deletes` (open)](0.4.0/delayed-confirmation.md)
 - [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
 - [A delete by query on a full cache blocked its own deletes](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
 - [With many shards, a deleted clone kept its source's purged values](0.4.0/deleted-clone-keeps-source-files.md)
@@ -191,6 +193,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A bulk of large n-gram documents exhausted a node with many shards](0.4.0/sharded-ngram-bulk-crash-loop.md)
 - [A guarded script failed on a row that does not match](0.4.0/shared-facet-script-loses-guard.md)
 - [A shared log kept deleted rows for up to a day on a node with many replicas](0.4.0/shared-log-keeps-deleted-rows.md)
+- [Threads that share a scroll get the same pages (open)](0.4.0/shared-scroll.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
 - [Shards still move 15 s after a fault on a store with a limit per key (open)](0.4.0/slow-rebalancing-with-key-limit.md)
