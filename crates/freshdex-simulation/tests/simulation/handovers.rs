@@ -8,7 +8,7 @@ use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{Method, StoreFault};
 use tokio::time::sleep;
 
-use crate::each_confirmation::run_directed;
+use crate::each_confirmation::{run_directed, run_directed_with_config};
 use crate::lease::create_replicated_topology;
 use crate::{Fixture, SECOND, Topology};
 
@@ -71,7 +71,16 @@ impl Fixture {
 /// The next write takes a third, and then the confirmation of its epoch.
 #[test]
 fn restart_after_a_drain_pauses_writes_for_at_most_250_ms_and_a_confirmation() {
-    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+    check_restart_pause(true, 250 * MILLISECOND + crate::MAX_CONFIRMATION_LATENCY);
+    check_restart_pause(false, 250 * MILLISECOND);
+}
+
+fn check_restart_pause(confirms_stored_segments: bool, max_pause: Duration) {
+    let config = freshdex_cluster::NodeConfig {
+        confirms_stored_segments,
+        ..freshdex_simulation::cluster::create_node_config()
+    };
+    run_directed_with_config(SEED_COUNT, TOPOLOGY, &config, async |fixture| {
         let (cluster, coordinator) = (&fixture.workload.cluster, fixture.find_coordinator());
         let machine = match fixture.seed.is_multiple_of(2) {
             true => coordinator.process.machine,
@@ -88,7 +97,6 @@ fn restart_after_a_drain_pauses_writes_for_at_most_250_ms_and_a_confirmation() {
             fixture.count_assigned_shards(machine).await? == 2,
             "the node did not get its shards back"
         );
-        let max_pause = 250 * MILLISECOND + crate::MAX_CONFIRMATION_LATENCY;
         ensure!(pause <= max_pause, "writes paused for {pause:?}");
         Ok(())
     });
