@@ -143,3 +143,8 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 - `cross_fields` scores a `boolean` differently from OpenSearch.
 - Both `test_deletes_succeed_after_a_bulk_that_exceeds_*` tests now have their bulk refused, so they reach no full cache. The memory tests that use `send_large_request` can pass by a 413.
 - The admission of bulks is untested under partitions, with mixed releases and with a small cache on a standby.
+
+## Scripts of earlier bugs
+
+- A drain while another node's GETs and LISTs fail left no write succeeding for 50 s in 1 of 6 runs. That node may have become [the coordinator](coordinator-get-failures-stop-writes.md), which was not recorded.
+- While the one of four store endpoints that has `cluster/state` is down, searches fail, because each waits for a GET of it. With `--trust-voters`, none of 693 failed.
