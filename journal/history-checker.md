@@ -168,3 +168,25 @@ Its checker caught all 22 falsified records.
 
 It found two other bugs, which are fixed: a replaced value stayed in an idle pooled shard's log, and a node that had just started refused a rebuild.
 One observation has no known cause. With 2,000 indexes on three nodes, `--flush-interval 2s` and four runnable threads per core, there were 36 elections in 7 minutes, and a restart without caches took about 150 s.
+
+## An operator's procedures
+
+CI passed with the bugs of 0.3.0, because the load never met a snapshot, a rebuild or a write block. `--scenario operations` adds them.
+
+A model of arbitrary requests on a few indexes would lose track at each timeout, because a paused node can apply a request at any later time. Each procedure therefore has new names,
+and mostly requests whose late repetition is harmless. A read of a restored or cloned index joins the clients' history as a read that began with the copy.
+
+The first version expected a rebuild to keep a later `_meta` although its body had changed an absent `_meta` to `{}`. The body now repeats the earlier one.
+
+In its first 12 s on release 0.3.0, with one episode of faults, it showed these bugs:
+
+| Bug | Violation |
+|---|---|
+| [`_update_by_query` after a mapping misses rows](bugs/0.4.0/write-commits-after-block-returns.md) | 3-9 rows lack the added field |
+| [`_reindex` after a block misses writes](bugs/0.4.0/write-commits-after-block-returns.md), or the next bug | The source has 381 rows, and the target 375 |
+| [A rebuild lifts a later block](bugs/0.4.0/rebuild-lifts-later-write-block.md) | A delete is not refused |
+| [A rebuild reverts a later mapping](bugs/0.4.0/rebuild-reverts-later-mapping.md) | The earlier `_meta` |
+| [A script loses its patch of a child](bugs/0.4.0/child-patch-lost-with-copy-to.md) | Both stocks are 0 |
+| [A point in time outlives `_close`](bugs/0.4.0/point-in-time-reads-deleted-index.md) | 200 instead of 404 |
+| [Wildcards select closed indexes](bugs/0.4.0/wildcard-changes-closed-indexes.md) | The alias counts 867 rows instead of 474 |
+| [An exclusion is ignored beside an alias](bugs/0.4.0/exclusion-ignored-with-alias.md) | The same counts |

@@ -91,6 +91,14 @@ impl Client {
         }
     }
 
+    /// Returns a client of the same server with another API key.
+    pub fn with_bearer_token(&self, bearer_token: &str) -> Self {
+        Self {
+            bearer_token: Some(bearer_token.to_owned()),
+            ..self.clone()
+        }
+    }
+
     /// Sends a GET request.
     pub async fn get_json(&self, path: &str) -> Result<Value, Failure> {
         self.send_request(Method::GET, path, "").await

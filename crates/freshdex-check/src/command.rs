@@ -24,6 +24,8 @@ const BENCH_TIMEOUT: Duration = Duration::from_secs(600);
 enum Scenario {
     /// Random faults, several at once
     Faults,
+    /// The same, while an operator takes snapshots, restores, rebuilds, blocks and reindexes
+    Operations,
     /// Kill or pause one node at a time, and print the delays through the others
     Failover,
     /// Make one node at a time slow or half broken, then the store, and limit the delays; takes 13 minutes
@@ -195,8 +197,10 @@ fn prepare_external_store(local: &LocalArgs) -> anyhow::Result<Option<ExternalSt
         return Ok(None);
     };
     ensure!(
-        matches!(local.scenario, Scenario::Faults | Scenario::Failover)
-            && !local.faults.iter().any(|kind| kind.needs_local_store()),
+        matches!(
+            local.scenario,
+            Scenario::Faults | Scenario::Operations | Scenario::Failover
+        ) && !local.faults.iter().any(|kind| kind.needs_local_store()),
         "with --store, neither --scenario nor --faults can affect the store or the links to it"
     );
     let url = format!(
@@ -225,7 +229,11 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
         minio_binary: None,
         store_flags: split_flags(local.store_flags.as_deref().unwrap_or_default()),
         external_store,
-        has_proxies: matches!(local.scenario, Scenario::Faults | Scenario::Degradation),
+        has_proxies: matches!(
+            local.scenario,
+            Scenario::Faults | Scenario::Operations | Scenario::Degradation
+        ),
+        has_api_keys: local.scenario == Scenario::Operations,
         node_flags: split_flags(&local.node_flags),
         request_timeout: args.request_timeout,
     })
@@ -234,10 +242,15 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
         Some(flags) => Some(start_bench(&cluster, flags, args.duration).await?),
         None => None,
     };
-    let workload = Workload::start(cluster.get_clients().to_vec(), args.workload.clone()).await?;
+    let mut workload =
+        Workload::start(cluster.get_clients().to_vec(), args.workload.clone()).await?;
     workload.wait_for_progress().await?;
     let result = match local.scenario {
         Scenario::Faults => run_faults(&mut cluster, &workload, args).await,
+        Scenario::Operations => {
+            workload.start_operations(cluster.get_limited_key());
+            run_faults(&mut cluster, &workload, args).await
+        }
         Scenario::Failover | Scenario::Degradation => {
             run_single_faults(&mut cluster, &workload, local).await
         }

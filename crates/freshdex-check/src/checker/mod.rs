@@ -31,6 +31,8 @@ pub enum ViolationKind {
     WrongItemResult,
     /// A stock is negative, a unit was sold twice, or the units taken disagree with the sales.
     WrongStock,
+    /// A snapshot, rebuild, write block, `_reindex` or other request of an operator has not had its documented effect.
+    WrongOperationResult,
     /// A read is older than a write that was acknowledged, or a read that ended, before it started.
     StaleRead,
     /// A read matches no state: a partial batch, or a lost, duplicated, reverted or resurrected row.

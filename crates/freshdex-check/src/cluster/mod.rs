@@ -28,6 +28,7 @@ pub use self::process::Process;
 pub use self::proxy::{Cut, CutMode, Endpoint, Network};
 use crate::client::Client;
 use crate::wait_until;
+use crate::workload::LIMITED_KEY_PATTERN;
 
 /// The bucket of every store.
 pub const BUCKET: &str = "freshdex";
@@ -47,6 +48,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each node has store proxies of its own, because looking up the source would delay each of its many new connections.
 fn get_store_proxy_port(node: usize) -> u16 {
     STORE_PROXY_PORT + 100 * (node as u16 + 1)
+}
+
+fn generate_secret() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }
 
 /// The names of the environment variables that configure a store's client start with one of these.
@@ -78,6 +83,8 @@ pub struct ClusterOptions {
     pub external_store: Option<ExternalStore>,
     /// Whether peer and store connections pass through proxies, which partitions need.
     pub has_proxies: bool,
+    /// Whether the nodes require a key. The cluster's clients have one for all indexes; see [`Cluster::get_limited_key`].
+    pub has_api_keys: bool,
     /// Further flags of `freshdex node`.
     pub node_flags: Vec<String>,
     /// The timeout of the clients that the cluster returns.
@@ -90,6 +97,8 @@ pub struct Cluster {
     pub network: Arc<Network>,
     address: Ipv4Addr,
     secret_key: String,
+    admin_key: String,
+    limited_key: String,
     clients: Vec<Client>,
     stores: Vec<Process>,
     nodes: BTreeMap<usize, Process>,
@@ -112,7 +121,9 @@ impl Cluster {
             options,
             network: Arc::default(),
             address: Ipv4Addr::new(127, second, third, fourth),
-            secret_key: format!("{:032x}", rand::random::<u128>()),
+            secret_key: generate_secret(),
+            admin_key: generate_secret(),
+            limited_key: generate_secret(),
             clients: Vec::new(),
             stores: Vec::new(),
             nodes: BTreeMap::new(),
@@ -120,9 +131,10 @@ impl Cluster {
         };
         for node in 0..cluster.options.node_count {
             let url = format!("http://{}", cluster.get_address(NODE_PORT, node));
-            cluster
-                .clients
-                .push(Client::new(&url, None, cluster.options.request_timeout)?);
+            let options = &cluster.options;
+            let key = options.has_api_keys.then(|| cluster.admin_key.clone());
+            let client = Client::new(&url, key, options.request_timeout)?;
+            cluster.clients.push(client);
             cluster
                 .start_proxy(PEER_PROXY_PORT, PEER_PORT, node, None, Endpoint::Node(node))
                 .await?;
@@ -183,6 +195,11 @@ impl Cluster {
     /// Returns the secret access key of the stores.
     pub fn get_secret_key(&self) -> &str {
         &self.secret_key
+    }
+
+    /// Returns the secret of the API key for [`LIMITED_KEY_PATTERN`].
+    pub fn get_limited_key(&self) -> &str {
+        &self.limited_key
     }
 
     /// Returns the URLs under which nodes reach the stores.
@@ -319,6 +336,11 @@ impl Cluster {
                 self.get_address(PEER_PROXY_PORT, node)
             ));
         }
+        if self.options.has_api_keys {
+            let (admin_key, limited_key) = (&self.admin_key, &self.limited_key);
+            let keys = format!("admin:{admin_key},admin[{LIMITED_KEY_PATTERN}]:{limited_key}");
+            command.env("FRESHDEX_API_KEYS", keys);
+        }
         command
             .arg("--cache-dir")
             .arg(self.get_cache_directory(node))
@@ -329,6 +351,9 @@ impl Cluster {
     /// Starts `freshdex bench` against all nodes. Its report goes to the log `bench-report`.
     pub fn spawn_bench(&self, flags: &[String]) -> anyhow::Result<Process> {
         let mut command = self.build_command(&self.options.binary, "bench");
+        if self.options.has_api_keys {
+            command.env("FRESHDEX_API_KEY", &self.admin_key);
+        }
         command
             .args(
                 self.clients

@@ -151,7 +151,7 @@ impl Context {
         )
     }
 
-    fn format_group_name(&self, group: usize) -> String {
+    pub(super) fn format_group_name(&self, group: usize) -> String {
         format!("r{}g{group}", self.run_id)
     }
 

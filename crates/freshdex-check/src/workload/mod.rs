@@ -4,6 +4,7 @@ mod clients;
 mod delays;
 pub(crate) mod generator;
 mod new_fields;
+mod operations;
 mod protocol;
 mod report;
 mod stock;
@@ -23,6 +24,7 @@ use reqwest::Method;
 use tokio::task::JoinSet;
 
 pub use self::delays::{Delay, NodeDelays, RequestClass};
+pub use self::operations::{LIMITED_KEY_PATTERN, Procedure};
 pub use self::report::{Report, RequestCounts};
 use crate::checker::{Checker, Violation, ViolationKind};
 use crate::client::{Client, Failure};

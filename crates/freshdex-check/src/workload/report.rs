@@ -1,14 +1,16 @@
 //! The result of a run.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use super::Procedure;
 use super::delays::{NodeDelays, RequestClass};
 use crate::checker::Violation;
 use crate::history::Clock;
 
 /// One defect can fail thousands of requests, so only the first violations of each kind are kept.
-const MAX_VIOLATION_COUNT_PER_KIND: usize = 5;
+const MAX_VIOLATION_COUNT_PER_KIND: usize = 25;
 
 /// The requests of one class through one node, by result.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +34,8 @@ pub struct Report {
     /// The acknowledged guarded decrements.
     pub sale_count: u64,
     pub added_field_count: u64,
+    /// The procedures whose every check has run.
+    pub procedure_counts: BTreeMap<Procedure, u64>,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
 }
@@ -47,6 +51,7 @@ impl Report {
             checked_operation_count: 0,
             sale_count: 0,
             added_field_count: 0,
+            procedure_counts: BTreeMap::new(),
             violation_count: 0,
             violations: Vec::new(),
         }
@@ -138,6 +143,13 @@ impl fmt::Display for Report {
         }
         writeln!(formatter, "{} guarded sales", self.sale_count)?;
         writeln!(formatter, "{} fields added", self.added_field_count)?;
+        if !self.procedure_counts.is_empty() {
+            writeln!(
+                formatter,
+                "procedures completed: {:?}",
+                self.procedure_counts
+            )?;
+        }
         write!(
             formatter,
             "{} operations checked, {} violations",

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use freshdex_check::cluster::{CacheFault, Cluster, ClusterOptions};
 use freshdex_check::faults::{FaultInjector, FaultKind};
 use freshdex_check::wait_until;
+use freshdex_check::workload::{Procedure, Workload};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::Command;
 
@@ -37,16 +38,46 @@ async fn check_every_fault_kind(shard_count: u32, extra_flags: &[&str]) -> Resul
     })
     .await?;
     let workload = start_workload_with_shards(&cluster, cluster.get_clients(), shard_count).await?;
+    inject_every_fault_kind(&mut cluster, &workload).await?;
+    check_history(workload).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn procedures_of_an_operator_have_no_violation_under_every_kind_of_fault() -> Result<()> {
+    let (_directory, options) = create_options(3, &["--flush-interval=1s", "--memtable-mib=1"])?;
+    let mut cluster = Cluster::start(ClusterOptions {
+        has_proxies: true,
+        has_api_keys: true,
+        ..options
+    })
+    .await?;
+    let mut workload = start_workload(&cluster, cluster.get_clients()).await?;
+    workload.start_operations(cluster.get_limited_key());
+    inject_every_fault_kind(&mut cluster, &workload).await?;
+    // Each kind completes again after the faults, so none of the operator's tasks hangs.
+    let get_counts = || workload.read_report(|report| report.procedure_counts.clone());
+    let earlier_counts = get_counts();
+    wait_until(TIMEOUT, async || {
+        for procedure in Procedure::ALL {
+            let has_completed = get_counts().get(&procedure) > earlier_counts.get(&procedure);
+            ensure!(has_completed, "no {procedure:?} has completed");
+        }
+        Ok(())
+    })
+    .await?;
+    check_history(workload).await
+}
+
+async fn inject_every_fault_kind(cluster: &mut Cluster, workload: &Workload) -> Result<()> {
     let mut kinds = FaultKind::value_variants().to_vec();
     if get_minio_binary().is_some() {
         kinds.retain(|kind| !matches!(kind, FaultKind::StoreErrors | FaultKind::StoreOutage));
     }
-    let mut injector = FaultInjector::new(&mut cluster, &workload);
+    let mut injector = FaultInjector::new(cluster, workload);
     while injector.fault_counts.len() < kinds.len() {
         injector.run_episode(&kinds).await?;
     }
-    injector.wait_for_recovery().await?;
-    check_history(workload).await
+    injector.wait_for_recovery().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

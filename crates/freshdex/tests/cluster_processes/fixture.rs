@@ -67,6 +67,7 @@ pub fn create_options(
         store_flags: Vec::new(),
         external_store: None,
         has_proxies: false,
+        has_api_keys: false,
         node_flags: ["--cores=2"]
             .iter()
             .chain(node_flags)
