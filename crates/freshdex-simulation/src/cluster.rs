@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use freshdex_cluster::{
     Cache, MemoryCache, Node, NodeConfig, NodeDescriptor, NodeId, NodeResources,
 };
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{ClusterStatus, Health};
 use freshdex_runtime::Runtime;
 use freshdex_shard::ShardOptions;
@@ -91,6 +92,8 @@ pub struct Cluster {
     /// What every repository URL stands for. Neighbors share it.
     pub repository_store: Arc<SimulatedStore>,
     config: NodeConfig,
+    /// Overrides [`NodeConfig::max_cluster_version`] once it is set.
+    max_cluster_version: OnceLock<u32>,
     /// Set if the nodes' wall clocks are right.
     wall_clock_origin: OnceLock<Instant>,
     machines: Mutex<BTreeMap<usize, Machine>>,
@@ -116,6 +119,7 @@ impl Cluster {
         let cluster = Self {
             repository_store: SimulatedStore::new(random.clone(), StoreProfile::default()),
             wall_clock_origin: OnceLock::new(),
+            max_cluster_version: OnceLock::new(),
             random,
             network,
             store,
@@ -154,6 +158,7 @@ impl Cluster {
             network: self.network.clone(),
             repository_store: self.repository_store.clone(),
             wall_clock_origin: OnceLock::new(),
+            max_cluster_version: self.max_cluster_version.clone(),
             store,
             config: self.config.clone(),
             machines: Mutex::default(),
@@ -213,6 +218,8 @@ impl Cluster {
         process_ids.push(id);
         let config = NodeConfig {
             supports_next_version: *supports_next_version,
+            max_cluster_version: (self.max_cluster_version.get().copied())
+                .unwrap_or(self.config.max_cluster_version),
             max_unflushed_bytes: max_unflushed_bytes.unwrap_or(self.config.max_unflushed_bytes),
             trusts_voters: *trusts_voters || self.config.trusts_voters,
             ..self.config.clone()
@@ -242,6 +249,11 @@ impl Cluster {
     pub fn set_upgraded(&self, machine: usize, is_upgraded: bool) {
         let mut machines = self.machines.lock();
         machines.entry(machine).or_default().supports_next_version = is_upgraded;
+    }
+
+    /// Lets the next processes of all machines support the current cluster version.
+    pub(crate) fn support_current_version(&self) {
+        (self.max_cluster_version).get_or_init(|| ClusterVersion::CURRENT.0);
     }
 
     /// Like [`Self::kill_node`], on a machine that keeps running and so refuses the peers' connections, as after SIGKILL.

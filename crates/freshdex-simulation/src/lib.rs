@@ -7,6 +7,7 @@
 mod answer;
 pub mod catalog_changes;
 mod checker;
+mod child_patches;
 pub mod cluster;
 pub mod copied_store;
 pub mod coverage;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use freshdex_simulation::coverage::{COVERAGE_SEED_COUNT, FaultCounts};
 use freshdex_simulation::runner::run_in_parallel;
-use freshdex_simulation::scenario::run_seed;
+use freshdex_simulation::scenario::{Variant, run_variant_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -24,6 +24,9 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// What each run has besides the checked index.
+    #[arg(long, value_enum, default_value_t = Variant::Plain)]
+    variant: Variant,
     /// Defaults to the number of cores.
     #[arg(long)]
     thread_count: Option<std::num::NonZeroUsize>,
@@ -49,7 +52,7 @@ fn main() -> ExitCode {
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
     let totals = Mutex::new(Totals::default());
     run_in_parallel(seeds, thread_count, |seed| {
-        let result = run_seed(seed);
+        let result = run_variant_seed(seed, arguments.variant);
         let totals = &mut *totals.lock();
         totals.seed_count += 1;
         match result {

@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
 use freshdex_core::ErrorKind;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::child_patches::ChildPatchWorkload;
 use crate::cluster::{Cluster, create_node_config};
 use crate::coverage::FaultCounts;
 use crate::faults::inject_faults;
@@ -40,6 +42,19 @@ pub struct RunSummary {
     pub fault_counts: FaultCounts,
 }
 
+/// What a random run has besides the checked index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Variant {
+    /// Nothing
+    Plain,
+    /// An index that takes scripted sales and scrolls
+    Stock,
+    /// An index whose nested children are patched
+    ChildPatches,
+    /// The sales, and a rolling upgrade from cluster version 3 or 4 between two rounds of faults
+    Upgrade,
+}
+
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
     run_seed_on_store(seed, StoreProfile::default())
@@ -47,20 +62,22 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
 
 /// Like [`run_seed`], on a store with `profile`.
 pub fn run_seed_on_store(seed: u64, profile: StoreProfile) -> Result<RunSummary> {
-    run_simulation(seed, |random| run_scenario(random, seed, false, profile))
+    run_simulation(seed, |random| {
+        run_scenario(random, seed, Variant::Plain, profile)
+    })
 }
 
-/// Like [`run_seed`], with a second index that takes scripted sales and scrolls.
-pub fn run_stock_seed(seed: u64) -> Result<RunSummary> {
+/// Like [`run_seed`], with the additions of `variant`.
+pub fn run_variant_seed(seed: u64, variant: Variant) -> Result<RunSummary> {
     run_simulation(seed, |random| {
-        run_scenario(random, seed, true, StoreProfile::default())
+        run_scenario(random, seed, variant, StoreProfile::default())
     })
 }
 
 async fn run_scenario(
     random: Random,
     seed: u64,
-    has_stock: bool,
+    variant: Variant,
     profile: StoreProfile,
 ) -> Result<RunSummary> {
     let duplicates_wal_puts = seed % 8 == 7;
@@ -87,6 +104,9 @@ async fn run_scenario(
     // A standby that misses a flushed batch then reads it from the store.
     if seed % 11 < 6 {
         config.max_stream_bytes = 0;
+    }
+    if variant == Variant::Upgrade {
+        config.max_cluster_version = random.choose_element(&[3, 4]);
     }
     if !has_packs {
         config.shard_options = config.shard_options.without_packs();
@@ -123,17 +143,28 @@ async fn run_scenario(
     }
     workload.large_write_probability = if random.draw_bool(0.03) { 0.3 } else { 0.0 };
     let mut stock = None;
-    if has_stock {
+    if matches!(variant, Variant::Stock | Variant::Upgrade) {
         stock =
             Some(StockWorkload::create_index(cluster.clone(), shard_count, standby_count).await?);
     }
     let stock_clients = stock.as_ref().map(StockWorkload::start_clients);
+    let mut child_patches = None;
+    if variant == Variant::ChildPatches {
+        let creation =
+            ChildPatchWorkload::create_index(cluster.clone(), shard_count, standby_count);
+        child_patches = Some(creation.await?);
+    }
+    let child_clients = (child_patches.as_ref()).map(ChildPatchWorkload::start_clients);
     let clients = workload.start_clients(
         random.draw_value(1..=3),
         random.choose_element(&[60, 250, 250, 800]),
     );
-    let fault_counts = inject_faults(&workload, duration).await?;
-    drop((clients, stock_clients, resizer));
+    let mut fault_counts = inject_faults(&workload, duration).await?;
+    if variant == Variant::Upgrade {
+        upgrade_nodes(&cluster).await;
+        fault_counts.add_counts(&inject_faults(&workload, duration).await?);
+    }
+    drop((clients, stock_clients, child_clients, resizer));
     tracing::info!("faults have ended");
     check_liveness(&workload).await?;
     if is_resized {
@@ -143,14 +174,21 @@ async fn run_scenario(
         check_garbage_collection(&workload).await?;
     }
     workload.restart_and_check().await?;
-    let stock_counters = match &stock {
-        Some(stock) => stock.check_stock().await?.to_vec(),
-        None => Vec::new(),
-    };
+    let mut variant_counters = Vec::new();
+    if let Some(stock) = &stock {
+        variant_counters.extend(stock.check_stock().await?);
+    }
+    if let Some(child_patches) = &child_patches {
+        variant_counters.extend(child_patches.check_children().await?);
+    }
+    if variant == Variant::Upgrade {
+        let version = cluster.wait_until_green().await?.cluster_version;
+        variant_counters.push(("upgrades", u64::from(version == ClusterVersion::CURRENT.0)));
+    }
 
     let (mut counters, history) = (cluster.kill_all_nodes(), workload.history.lock());
     counters.extend(
-        stock_counters
+        variant_counters
             .into_iter()
             .map(|(name, count)| (name.to_owned(), count)),
     );
@@ -183,6 +221,16 @@ async fn run_scenario(
         counters,
         fault_counts,
     })
+}
+
+/// Kills and upgrades one node after another, without waiting for its recovery.
+async fn upgrade_nodes(cluster: &Cluster) {
+    cluster.support_current_version();
+    for machine in cluster.list_machines() {
+        sleep(cluster.random.draw_duration(0..2000)).await;
+        cluster.crash_process(machine);
+        cluster.start_node(machine);
+    }
 }
 
 /// Checks that the cluster becomes green and that every node writes and reads.

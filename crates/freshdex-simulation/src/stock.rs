@@ -67,29 +67,40 @@ fn encode_sale(index: &Index) -> Result<Vec<ShardOperations>, Error> {
         runs_on_upsert: true,
         ..script.create_call("{}", 0)
     };
+    let document = json!({"stock": INITIAL_STOCK, "title": "product"}).to_string();
+    encode_scripts(index, &list_keys(), &call, Some(&document))
+}
+
+/// Runs `call` on each of `keys`, or on `upsert_document` for a missing one. The results have the new sources.
+pub(crate) fn encode_scripts(
+    index: &Index,
+    keys: &[impl AsRef<str>],
+    call: &ScriptCall,
+    upsert_document: Option<&str>,
+) -> Result<Vec<ShardOperations>, Error> {
     let extension = Extension {
         script: &call.encode_call(),
         source_filter: Some(Default::default()),
     };
-    let document = json!({"stock": INITIAL_STOCK, "title": "product"}).to_string();
+    let kind = match upsert_document {
+        Some(_) => OperationKind::Upsert,
+        None => OperationKind::Update,
+    };
     let definition = &index.definition;
     let mut shards = Vec::new();
     for shard_id in 0..definition.get_shard_count() {
-        let mut keys = list_keys();
+        let mut keys: Vec<&str> = keys.iter().map(AsRef::as_ref).collect();
         keys.retain(|key| definition.route_key(key) == shard_id);
         let mut encoded = Vec::new();
         for key in &keys {
             let offset = encoded.len();
-            encode_operation(
-                &mut encoded,
-                OperationKind::Upsert,
-                Condition::None,
-                key,
-                |members| {
-                    members.start_upsert_document();
-                    encode_document(&definition.schema, document.as_bytes(), members)
-                },
-            )?;
+            encode_operation(&mut encoded, kind, Condition::None, key, |members| {
+                let Some(document) = upsert_document else {
+                    return Ok(());
+                };
+                members.start_upsert_document();
+                encode_document(&definition.schema, document.as_bytes(), members)
+            })?;
             extension.append_to(&mut encoded, offset);
         }
         shards.push(ShardOperations {
@@ -125,7 +136,7 @@ fn check_documents<'a>(documents: impl Iterator<Item = &'a Document>) -> Result<
     check_products(documents.map(|document| (document.document_version, &document.source_json[..])))
 }
 
-fn is_refusal(error: &Error) -> bool {
+pub(crate) fn is_refusal(error: &Error) -> bool {
     is_expected_outage(error.kind)
         || matches!(
             error.kind,

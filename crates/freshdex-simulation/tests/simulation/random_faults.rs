@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use freshdex_simulation::coverage::{COVERAGE_SEED_COUNT, FaultCounts};
 use freshdex_simulation::runner::run_simulation;
-use freshdex_simulation::scenario::{run_seed, run_stock_seed};
+use freshdex_simulation::scenario::{Variant, run_seed, run_variant_seed};
 use parking_lot::Mutex;
 
 use crate::{SECOND, assert_seeds_pass, count_cores};
@@ -21,21 +21,37 @@ pub(crate) fn choose_seed_count() -> u64 {
     read_configured_seed_count().unwrap_or_else(|| SEEDS_PER_CORE * count_cores() as u64)
 }
 
-#[test]
-fn sales_and_scrolls_hold_under_random_faults() {
+/// Runs at least `min_seed_count` seeds, among which each of `counter_names` must be above 0.
+fn check_variant(variant: Variant, min_seed_count: u64, counter_names: &[&str]) {
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
-    // Few seeds stop a node for good while it holds a scroll.
-    assert_seeds_pass((choose_seed_count() / 20).max(128), |seed| {
-        for (name, count) in run_stock_seed(seed)?.counters {
+    assert_seeds_pass((choose_seed_count() / 20).max(min_seed_count), |seed| {
+        for (name, count) in run_variant_seed(seed, variant)?.counters {
             *totals.lock().entry(name).or_default() += count;
         }
         Ok(())
     });
-    for name in ["sales", "sold_out_runs", "complete_scrolls", "lost_scrolls"] {
+    for &name in counter_names {
         let count = totals.lock()[name];
         println!("{name}: {count}");
         assert!(count > 0, "no seed has {name}");
     }
+}
+
+#[test]
+fn sales_and_scrolls_hold_under_random_faults() {
+    // Few seeds stop a node for good while it holds a scroll.
+    let counter_names = ["sales", "sold_out_runs", "complete_scrolls", "lost_scrolls"];
+    check_variant(Variant::Stock, 128, &counter_names);
+}
+
+#[test]
+fn child_patches_hold_under_random_faults() {
+    check_variant(Variant::ChildPatches, 32, &["matched_children"]);
+}
+
+#[test]
+fn promises_hold_under_random_faults_before_and_after_an_upgrade() {
+    check_variant(Variant::Upgrade, 32, &["sales", "upgrades"]);
 }
 
 #[test]
