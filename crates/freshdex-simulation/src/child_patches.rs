@@ -150,7 +150,8 @@ impl ChildPatchWorkload {
         let params =
             json!({"sku": child.to_string(), "stock": stock, "title": format!("product {stock}")});
         let params = params.to_string();
-        let operations = encode_scripts(&index, &KEYS, &script.create_call(&params, 0), None)?;
+        let operations =
+            encode_scripts(node, &index, &KEYS, &script.create_call(&params, 0), None)?;
         let result = confirm_error(node, &index, node.write_batch(&index, operations).await).await;
         let history = &mut self.ledger.lock().children[child];
         // After its client's timeout, a patch is concurrent with the next ones.

@@ -13,7 +13,7 @@ use freshdex_core::document::encode_document;
 use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{
     Condition, Extension, OperationKind, OperationResult, OperationStatus, ResultDetail,
-    encode_operation,
+    encode_operation, set_semantics_version,
 };
 use freshdex_core::query::Query;
 use freshdex_core::search::{Document, Hit, SearchRequest};
@@ -61,18 +61,20 @@ fn list_keys() -> Vec<String> {
         .collect()
 }
 
-fn encode_sale(index: &Index) -> Result<Vec<ShardOperations>, Error> {
+fn encode_sale(node: &Node, index: &Index) -> Result<Vec<ShardOperations>, Error> {
     let script = Script::compile_text(SALE_SCRIPT).expect("the script is valid");
     let call = ScriptCall {
         runs_on_upsert: true,
         ..script.create_call("{}", 0)
     };
     let document = json!({"stock": INITIAL_STOCK, "title": "product"}).to_string();
-    encode_scripts(index, &list_keys(), &call, Some(&document))
+    encode_scripts(node, index, &list_keys(), &call, Some(&document))
 }
 
-/// Runs `call` on each of `keys`, or on `upsert_document` for a missing one. The results have the new sources.
+/// Runs `call` on each of `keys`, or on `upsert_document` for a missing one. Only an upsert returns its source, because
+/// that would keep a shard from patching a single child.
 pub(crate) fn encode_scripts(
+    node: &Node,
     index: &Index,
     keys: &[impl AsRef<str>],
     call: &ScriptCall,
@@ -80,8 +82,9 @@ pub(crate) fn encode_scripts(
 ) -> Result<Vec<ShardOperations>, Error> {
     let extension = Extension {
         script: &call.encode_call(),
-        source_filter: Some(Default::default()),
+        source_filter: upsert_document.map(|_| Default::default()),
     };
+    let semantics = node.get_cluster_version().get_semantics();
     let kind = match upsert_document {
         Some(_) => OperationKind::Upsert,
         None => OperationKind::Update,
@@ -102,6 +105,7 @@ pub(crate) fn encode_scripts(
                 encode_document(&definition.schema, document.as_bytes(), members)
             })?;
             extension.append_to(&mut encoded, offset);
+            set_semantics_version(&mut encoded, offset, semantics);
         }
         shards.push(ShardOperations {
             shard_id,
@@ -287,7 +291,7 @@ impl StockWorkload {
             self.ledger.lock().undecided_count += 1;
             let sell_units = async {
                 let index = node.find_cached_index(INDEX_NAME).await?;
-                let result = node.write_batch(&index, encode_sale(&index)?).await;
+                let result = node.write_batch(&index, encode_sale(&node, &index)?).await;
                 confirm_error(&node, &index, result).await
             };
             let response = sell_units.await;
