@@ -283,7 +283,7 @@ impl PatternSyntax<'_> {
             let (regex, operator) = translate_operand(self, &mut characters, true)?;
             operands.push(regex);
             match operator {
-                Some('&') if characters.as_str().is_empty() => return Err(INVALID_PATTERN),
+                Some(_) if characters.as_str().is_empty() => return Err(INVALID_PATTERN),
                 Some('&') => continue,
                 _ => alternatives.push(std::mem::take(&mut operands)),
             }
@@ -335,8 +335,12 @@ fn translate_operand(
     while let Some(character) = characters.next() {
         let previous_start = operand_start.replace(output.len());
         match (character, previous_start) {
-            // As in Lucene, an `&` without a left operand stands for itself.
-            ('&', None) => syntax.append_literal(character, &mut output),
+            ('(', _) if characters.as_str().starts_with(')') => {
+                characters.next();
+                output.push_str("(?:)");
+            }
+            // As in Lucene, an operator stands for itself where an operand must start.
+            ('&' | '|' | ')', None) => syntax.append_literal(character, &mut output),
             ('|' | '&', _) if stops_at_operator && group_starts.is_empty() => {
                 return Ok((output, Some(character)));
             }
@@ -378,7 +382,10 @@ fn translate_operand(
             _ => syntax.append_literal(character, &mut output),
         }
     }
-    Ok((output, None))
+    match operand_start.is_none() && !output.is_empty() {
+        true => Err(INVALID_PATTERN),
+        false => Ok((output, None)),
+    }
 }
 
 fn take_until<'a>(characters: &mut Chars<'a>, delimiter: char) -> Result<&'a str, &'static str> {
@@ -427,10 +434,11 @@ fn translate_class(
 
 fn translate_escape(characters: &mut Chars<'_>, output: &mut String) -> Result<(), &'static str> {
     let character = characters.next().ok_or(INVALID_PATTERN)?;
-    let class_name = match character.to_ascii_lowercase() {
-        'd' => "digit",
-        's' => "space",
-        'w' => "word",
+    let members = match character.to_ascii_lowercase() {
+        'd' => "0-9",
+        // Unlike the POSIX class, it lacks U+000B.
+        's' => r"\t\n\f\r ",
+        'w' => "0-9A-Za-z_",
         'a'..='z' => return Err(INVALID_PATTERN),
         _ => {
             output.extend(character.escape_unicode());
@@ -438,7 +446,7 @@ fn translate_escape(characters: &mut Chars<'_>, output: &mut String) -> Result<(
         }
     };
     let negation = if character.is_uppercase() { "^" } else { "" };
-    output.extend(["[[:", negation, class_name, ":]]"]);
+    output.extend(["[", negation, members, "]"]);
     Ok(())
 }
 
@@ -478,6 +486,10 @@ mod tests {
             (r#""a.b"{2}@"#, "a.ba.b\n", "a.bb"),
             (r"[^\d&&][\-\]]\W", "x]é", "&-é"),
             ("(?i)a", "?ia", "A"),
+            ("a||b", "|b", "b"),
+            ("b(|a)", "b|a", "b"),
+            ("(a|))()", ")", ""),
+            (r"\s\S", "\x0c\x0b", "\x0b\x0b"),
         ] {
             let regex = compile_pattern(pattern).unwrap();
             assert!(
@@ -489,6 +501,15 @@ mod tests {
 
     #[test]
     fn invalid_unsupported_and_oversized_patterns_are_refused() {
+        for pattern in ["a|", "(a|)", "a&"] {
+            let alternatives = PatternSyntax::default().translate_intersections(pattern);
+            let regexes = alternatives.map(|alternatives| alternatives.concat());
+            let result = regexes.and_then(|regexes| TermPattern::compile_regex(&regexes[0]));
+            assert!(
+                result.is_err() && compile_pattern(pattern).is_err(),
+                "{pattern}"
+            );
+        }
         for pattern in ["(a", "a)(b", "[a", "a{x}", r"\b", "a&b", "(.{1000}){1000}"] {
             assert!(compile_pattern(pattern).is_err(), "{pattern}");
         }
