@@ -14,7 +14,7 @@ use crate::resolution::RowReader;
 
 /// Returns false only if the object `patch_json` has no object for a point.
 #[inline]
-fn may_have_point_object(schema: &Schema, patch_json: &[u8]) -> bool {
+pub fn may_have_point_object(schema: &Schema, patch_json: &[u8]) -> bool {
     patch_json.get(1..).is_some_and(|json| json.contains(&b'{'))
         && (schema.fields.iter()).any(|field| field.kind == FieldKind::GeoPoint)
 }

@@ -111,6 +111,7 @@ impl NewFields {
             request.needs_deletes |= item.condition.is_external();
             // A condition still holds after an earlier patch that is a `noop`.
             request.needs_whole_sources |= item.condition != Condition::None && item.index > 0;
+            request.add_point_patch(schema, item);
             // Any script can decide what a later item of its row writes.
             if let Ok(Some(script)) = &result {
                 request.add_script(schema, item, script);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
+use freshdex_row::{has_point_object, may_have_point_object};
 use freshdex_script::Script;
 
 use super::item::ItemRequest;
@@ -45,6 +46,19 @@ impl RowRequest {
                 || parts.upsert.is_some_and(is_unmapped))
         {
             self.priority_keys.insert(item.key.to_owned());
+        }
+    }
+
+    /// Requests the sources if `item` patches a point, because that patch is valid only together with the stored point.
+    #[inline]
+    pub(super) fn add_point_patch(&mut self, schema: &Schema, item: ItemRequest<'_>) {
+        let body_members = item.source.get(1..).unwrap_or_default();
+        if !self.needs_whole_sources
+            && let Some(first_object) = body_members.find('{').map(|start| &body_members[start..])
+            && may_have_point_object(schema, first_object.as_bytes())
+            && let Some(patch) = item.parse_update().and_then(|parts| parts.patch)
+        {
+            self.needs_whole_sources = has_point_object(schema, &patch.to_string());
         }
     }
 
