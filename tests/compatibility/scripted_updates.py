@@ -118,6 +118,15 @@ def r = []; [1, 1, 2].stream().filter(x -> !r.contains(x)).forEach(x -> r.add(x)
 def r = []; $.q = $.tags.stream().map(t -> r.add(t)).findFirst().get(); $.r = r
 Double d = $.price; $.q = d; $.p = (Integer) $.price; $.r = [Double.toString($.stock), Float.compare(1e9f, 1000000001)]
 $.r = ['ΟΔΟΣ'.equalsIgnoreCase('οδοσ'), 'a,b'.splitOnToken(',') instanceof List, $.tags.each(t -> t)]
+def m = ['q': 1, 'b': 2, 'a': 3]; m.merge('A', 4, (x, y) -> x); m.Q = 5; $.r = [new ArrayList(m.keySet()), '' + m]
+def m = [:]; for (int i = 0; i < 99; i++) { m['k' + i * 7] = i; m.remove('k' + i * 3) } $.r = new ArrayList(m.values())
+$.r = [params.map.toString(), new HashMap($.size).toString()]
+def m = ['a': 1, 'b': 2]; for (key in m.keySet()) { m.remove(key) } $.r = m
+def m = ['a': 1, 'b': 2]; for (key in m.keySet()) { if (key == 'b') { m.remove(key) } } $.r = m
+def m = ['a': 1]; m.forEach((key, value) -> m.put('b', value)); $.r = m
+def m = [:]; $.r = m.computeIfAbsent('a', key -> m.put('b', 1))
+Double d = $.stock; $.r = d
+Long l = $.unset; l = $.stock; $.r = l
 $.r = Long.parseLong($.title)
 $.r = [].stream().findFirst().get()
 break

@@ -6,27 +6,23 @@ from servers import Json
 
 
 class StoredValueTest(SharedNodeTestCase):
-    def check_result(self, script: str, expected: Json) -> None:
-        """The script must store `expected` as `$.r`, or get 400. `None` allows only the 400."""
+    def run_script(self, script: str, source: Json) -> Json:
+        """Returns `ctx._source.r`, or `None` after a 400."""
         self.require_success("PUT", "/shop", {"mappings": {"dynamic": False}})
-        self.write_rows("shop", [{"list": [3, 1, 2]}])
-        body = {"script": script.replace("$", "ctx._source"), "_source": True}
-        response = self.node.send_request("POST", "/shop/_update/0", body)
+        self.write_rows("shop", [source])
+        response = self.node.send_request("POST", "/shop/_update/0", {"script": script, "_source": True})
         self.assertIn(response.status, (200, 400), response.body)
-        if response.status == 200:
-            check_promise(response.body["get"]["_source"]["r"], expected)
+        return response.body["get"]["_source"]["r"] if response.status == 200 else None
 
     @expect_failure
-    def test_created_map_iterates_in_hash_order(self) -> None:
-        self.check_result("def m = [:]; m.b = 1; m.a = 2; $.r = new ArrayList(m.keySet())", ["a", "b"])
+    def test_source_iterates_in_the_order_of_its_document(self) -> None:
+        keys = self.run_script("ctx._source.r = new ArrayList(ctx._source.keySet())", {"b": 1, "a": 2})
+        check_promise(keys in (None, ["b", "a"]), True)
 
     @expect_failure
-    def test_boxed_double_refuses_an_integer(self) -> None:
-        self.check_result("Double d = $.list[0]; $.r = d", None)
-
-    @expect_failure
-    def test_loop_over_a_map_refuses_a_removal(self) -> None:
-        self.check_result("def m = ['a': 1, 'b': 2]; for (k in m.keySet()) { m.remove(k) } $.r = m", None)
+    def test_boxed_parameter_refuses_an_integer(self) -> None:
+        script = "Double copy(Double x) { return x } ctx._source.r = copy(ctx._source.stock)"
+        check_promise(self.run_script(script, {"stock": 3}), None)
 
 
 class DeletionTestCase(NodeTestCase):
@@ -35,12 +31,6 @@ class DeletionTestCase(NodeTestCase):
         response = self.node.send_request("POST", "/shop/_delete_by_query", {"query": query})
         self.assertIn(response.status, (200, 400), response.body)
         check_promise(list_ids(self.require_success("GET", "/shop/_search")), ["0"])
-
-
-class DeletedRowTest(DeletionTestCase, SharedNodeTestCase):
-    @expect_failure
-    def test_negative_zero_is_below_zero(self) -> None:
-        self.check_row_remains("double", -0.0, {"range": {"value": {"gte": 0.0}}})
 
 
 class EarlierVersionTest(DeletionTestCase):

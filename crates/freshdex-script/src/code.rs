@@ -231,7 +231,7 @@ pub enum Type {
     #[strum(to_string = "Map", serialize = "HashMap")]
     Map,
     Def,
-    /// This variant and the later ones are numbers or `null`. Only the compiler has them, and they are never logged.
+    /// This variant and the later ones are numbers or `null`. Only a `Convert` from semantics version 5 has them.
     #[strum(to_string = "java.lang.Integer")]
     BoxedInt,
     #[strum(to_string = "java.lang.Long")]

@@ -14,6 +14,7 @@ use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
 use crate::code::Type;
+use crate::hash_order::{HashOrder, compute_string_hash};
 use crate::library::StreamStep;
 use crate::paths::KeyUses;
 use crate::value::{ScriptResult, Value, create_argument_error, format_subnormal};
@@ -77,6 +78,25 @@ pub struct Map<'a> {
     pub path: Option<&'a str>,
     /// Counts the changes.
     pub version: u32,
+    /// Counts the changes that add or remove keys.
+    pub structure_version: u32,
+    /// `None` if the map iterates in the order of `content`, as a stored object does.
+    pub hash_order: Option<HashOrder>,
+    /// Whether a new key is added by `compute` or `merge`.
+    pub prepends_keys: bool,
+}
+
+impl<'a> Map<'a> {
+    /// Returns the entries in the order of an iteration.
+    pub fn list_entries(&self) -> Vec<(&'a str, Value<'a>)> {
+        let entries = Vec::from_iter(self.content.iter().map(|(&key, &value)| (key, value)));
+        match &self.hash_order {
+            Some(order) => (order.list_indexes().into_iter())
+                .map(|index| entries[index])
+                .collect(),
+            None => entries,
+        }
+    }
 }
 
 pub struct Heap<'a> {
@@ -325,8 +345,68 @@ impl<'a> Heap<'a> {
             origin,
             path: None,
             version: 0,
+            structure_version: 0,
+            hash_order: None,
+            prepends_keys: false,
         });
         Value::Map(self.maps.len() - 1)
+    }
+
+    /// Like [`Self::create_map`], for a map that is a `HashMap` in Painless.
+    pub fn create_hash_map(&mut self, content: Entries<'a>, origin: Origin) -> Value<'a> {
+        let hash_order = self.has_version_5().then(|| {
+            let mut order = HashOrder::default();
+            for key in content.keys() {
+                order.add_key(self.compute_hash(key), false);
+            }
+            order
+        });
+        let index = self.maps.len();
+        let map = self.create_map(content, origin);
+        self.maps[index].hash_order = hash_order;
+        map
+    }
+
+    /// Returns Java's `hashCode`.
+    pub fn compute_hash(&self, text: &str) -> i32 {
+        match self.may_have_surrogate_half(text) {
+            true => compute_string_hash(self.get_utf16_units(text)),
+            false => compute_string_hash(text.encode_utf16()),
+        }
+    }
+
+    pub fn insert_entry(&mut self, index: usize, key: &'a str, value: Value<'a>) {
+        if self.maps[index].content.insert(key, value).is_some() {
+            return;
+        }
+        let hash = (self.maps[index].hash_order.is_some()).then(|| self.compute_hash(key));
+        let map = &mut self.maps[index];
+        map.structure_version += 1;
+        if let Some((order, hash)) = map.hash_order.as_mut().zip(hash) {
+            order.add_key(hash, map.prepends_keys);
+        }
+    }
+
+    pub fn remove_entry(&mut self, index: usize, key: &'a str) {
+        let map = &mut self.maps[index];
+        if let Some((position, _, old_value)) = map.content.shift_remove_full(key) {
+            map.structure_version += 1;
+            if let Some(order) = &mut map.hash_order {
+                order.remove_key(position);
+            }
+            self.detach_entry(index, key, old_value);
+        }
+    }
+
+    pub fn clear_entries(&mut self, index: usize) {
+        let map = &mut self.maps[index];
+        map.structure_version += 1;
+        if let Some(order) = &mut map.hash_order {
+            order.clear_keys();
+        }
+        for (key, old_value) in std::mem::take(&mut map.content) {
+            self.detach_entry(index, key, old_value);
+        }
     }
 
     /// Returns `value` if it is a map, or else the maps of its nested lists.
@@ -392,7 +472,10 @@ impl<'a> Heap<'a> {
                 for (key, tree) in members {
                     entries.insert(self.import_text(key), self.import_tree(tree, origin)?);
                 }
-                self.create_map(entries, origin)
+                match origin {
+                    Origin::Params => self.create_hash_map(entries, origin),
+                    _ => self.create_map(entries, origin),
+                }
             }
         })
     }
@@ -512,10 +595,7 @@ impl<'a> Heap<'a> {
                 output.push(b']');
             }
             Value::Map(index) => {
-                let mut entries = self.maps[index]
-                    .content
-                    .iter()
-                    .map(|(&key, &value)| (key, value));
+                let mut entries = self.maps[index].list_entries().into_iter();
                 self.write_object(output, &mut entries, depth + 1)?;
             }
             Value::Context | Value::Source => {

@@ -334,7 +334,7 @@ impl<'a> Run<'_, 'a> {
                     self.heap.check_key(&entries, key)?;
                     entries.insert(key, value);
                 }
-                self.heap.create_map(entries, Origin::Script)
+                self.heap.create_hash_map(entries, Origin::Script)
             }
             Instruction::LoadLocal(slot) => self.control.load_local(slot),
             Instruction::StoreLocal(slot) => {
@@ -446,12 +446,8 @@ impl<'a> Run<'_, 'a> {
             let mut members_json = Vec::new();
             match (self.source, operation) {
                 (Value::Map(index), "index" | "create") => {
-                    let entries = self.heap.maps[index].content.iter();
-                    self.heap.write_object(
-                        &mut members_json,
-                        &mut entries.map(|(&key, &value)| (key, value)),
-                        0,
-                    )?
+                    let mut entries = self.heap.maps[index].list_entries().into_iter();
+                    self.heap.write_object(&mut members_json, &mut entries, 0)?
                 }
                 (source, "index" | "create") => return Err(source.create_cast_error(Type::Map)),
                 _ => members_json.extend_from_slice(b"{}"),

@@ -15,6 +15,7 @@ mod code;
 mod compiler;
 mod control;
 mod effect;
+mod hash_order;
 mod heap;
 mod interpreter;
 mod keyed_loop;

@@ -4,7 +4,7 @@ use freshdex_core::operation::{ScriptError, ScriptErrorKind, SemanticsVersion};
 
 use crate::arithmetic::call_math_function;
 use crate::code::{Method, Type};
-use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
+use crate::heap::{ELEMENT_WORK_BYTES, Origin};
 use crate::interpreter::{Member, MemberState, Run};
 use crate::value::{ScriptResult, Value, create_argument_error, create_error};
 use crate::version_3::CollectionId;
@@ -76,8 +76,8 @@ impl<'a> Run<'_, 'a> {
         Ok(old_value)
     }
 
-    /// `removes_key` tells whether the change drops a key of the map, or of a map within it.
-    fn modify_map(&mut self, index: usize, removes_key: bool) -> ScriptResult<&mut Entries<'a>> {
+    /// Precedes each change of a map. `removes_key` tells whether the change drops a key of the map, or of a map within it.
+    fn modify_map(&mut self, index: usize, removes_key: bool) -> ScriptResult<()> {
         if self.params == Value::Map(index) {
             return Err(create_error(
                 ScriptErrorKind::UnsupportedOperationException,
@@ -89,7 +89,7 @@ impl<'a> Run<'_, 'a> {
         self.accesses.record_change(CollectionId::Map(index));
         self.has_removed_key |= removes_key && matches!(origin, Origin::Member(_));
         self.heap.maps[index].version += 1;
-        Ok(&mut self.heap.maps[index].content)
+        Ok(())
     }
 
     fn load_member(&mut self, name: &'a str) -> ScriptResult<Option<Value<'a>>> {
@@ -211,14 +211,14 @@ impl<'a> Run<'_, 'a> {
                 self.heap.check_key(&self.heap.maps[index].content, key)?;
                 let replaces_map =
                     matches!(self.heap.maps[index].content.get(key), Some(Value::Map(_)));
-                self.modify_map(index, replaces_map)?.insert(key, value);
+                self.modify_map(index, replaces_map)?;
+                self.heap.insert_entry(index, key, value);
             }
             (Value::Map(index), None) => {
                 self.heap
                     .count_work(self.heap.maps[index].content.len() * ELEMENT_WORK_BYTES)?;
-                if let Some(old_value) = self.modify_map(index, true)?.shift_remove(key) {
-                    self.heap.detach_entry(index, key, old_value);
-                }
+                self.modify_map(index, true)?;
+                self.heap.remove_entry(index, key);
             }
             _ => {
                 self.replace_member(key, value);
@@ -425,9 +425,8 @@ impl<'a> Run<'_, 'a> {
             }
             (Method::Clear, Value::Map(index)) => {
                 self.clear_cancelled_keys(map)?;
-                for (key, old_value) in std::mem::take(self.modify_map(index, true)?) {
-                    self.heap.detach_entry(index, key, old_value);
-                }
+                self.modify_map(index, true)?;
+                self.heap.clear_entries(index);
             }
             (Method::Clear, Value::Source) => {
                 self.clear_cancelled_keys(map)?;

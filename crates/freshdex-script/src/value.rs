@@ -157,8 +157,14 @@ impl<'a> Value<'a> {
         })
     }
 
-    /// An implicit conversion, which fails for a narrower type.
+    /// An implicit conversion, which fails for a narrower type. A boxed type takes no other number.
     pub fn convert_to(self, target: Type) -> ScriptResult<Self> {
+        if target > Type::Def {
+            return match self == Self::Null || self.get_type() == target.get_unboxed_type() {
+                true => Ok(self),
+                false => Err(self.create_cast_error(target)),
+            };
+        }
         if target <= Type::Double && self.get_type() > target {
             return Err(self.create_cast_error(target));
         }

@@ -27,6 +27,8 @@ pub struct View {
     pub part: ViewPart,
     /// The version of the map that the list's content shows, or `None` if the list does not follow the map.
     pub map_version: Option<u32>,
+    /// That of the map when the list was created.
+    pub structure_version: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -86,12 +88,13 @@ impl<'a> Heap<'a> {
     }
 
     fn list_view_elements(&self, map: usize, part: ViewPart) -> ScriptResult<Vec<Value<'a>>> {
-        let create_element = |(&key, &value): (&&'a str, &Value<'a>)| match part {
+        let create_element = |(key, value): (&'a str, Value<'a>)| match part {
             ViewPart::Keys => Ok(Value::String(key)),
             ViewPart::Values => Ok(value),
             ViewPart::Entries => self.create_entry(map, key),
         };
-        self.maps[map].content.iter().map(create_element).collect()
+        let entries = self.maps[map].list_entries().into_iter();
+        entries.map(create_element).collect()
     }
 
     /// Unless the view `follows_map`, it keeps the map's current keys.
@@ -109,6 +112,7 @@ impl<'a> Heap<'a> {
             key_list: self.create_list(keys, Origin::ReadOnly).expect_list()? as u32,
             part,
             map_version: follows_map.then_some(self.maps[map].version),
+            structure_version: self.maps[map].structure_version,
         };
         Ok(self.create_list(elements, Origin::View(view)))
     }
@@ -121,7 +125,19 @@ impl<'a> Heap<'a> {
         }
     }
 
-    /// Returns a list to iterate over. For a view it has the map's current keys, so a loop may add and remove keys.
+    /// Fails from semantics version 5 if `map` has added or removed a key since it had `structure_version`.
+    pub fn check_structure(&self, map: usize, structure_version: u32) -> ScriptResult<()> {
+        if self.has_version_5() && self.maps[map].structure_version != structure_version {
+            return Err(create_error(
+                ScriptErrorKind::ConcurrentModificationException,
+                "a map has added or removed a key during an iteration or a [compute]; use [removeIf], or iterate over \
+                 a copy such as [new ArrayList(map.keySet())]",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns a list to iterate over. For a view it has the map's current keys.
     pub fn start_iteration(&mut self, value: Value<'a>) -> ScriptResult<Value<'a>> {
         match value {
             Value::List(list) if let Some(view) = self.find_live_view(list) => {
@@ -166,12 +182,15 @@ impl<'a> Heap<'a> {
     /// Returns the element of `list` at the valid `index`. An iteration over `values` sees each key's current value.
     pub fn get_element_at(&self, list: usize, index: usize) -> ScriptResult<Value<'a>> {
         if let Origin::View(view) = self.lists[list].origin
-            && (view.part, view.map_version) == (ViewPart::Values, None)
+            && view.map_version.is_none()
             && self.has_version_5()
         {
-            let key = self.read_string(self.lists[view.key_list as usize].content[index])?;
-            if let Some(&value) = self.maps[view.map as usize].content.get(key) {
-                return Ok(value);
+            self.check_structure(view.map as usize, view.structure_version)?;
+            if view.part == ViewPart::Values {
+                let key = self.read_string(self.lists[view.key_list as usize].content[index])?;
+                if let Some(&value) = self.maps[view.map as usize].content.get(key) {
+                    return Ok(value);
+                }
             }
         }
         Ok(self.get_elements(list)?[index])

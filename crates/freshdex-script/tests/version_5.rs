@@ -141,9 +141,59 @@ fn view_follows_its_collection() {
         ),
         ("$.r = $.l.each(x -> x)", json!([3, 1, 2]), json!(null)),
     ]);
-    // Painless fails here, whereas the loop of each release visits the keys that the map had at its start.
-    let text = "for (k in $.m.keySet()) { $.m[k + k] = $.m.remove(k) } $.r = $.m";
-    assert_eq!(compute_result(text, V5), json!({"AA": 1, "BB": 2, "CC": 3}));
+}
+
+#[test]
+fn iteration_fails_after_its_map_has_added_or_removed_a_key() {
+    for (text, released) in [
+        ("for (k in $.m.keySet()) { $.m.remove(k) }", json!({})),
+        (
+            "for (k in $.m.keySet()) { $.m[k + k] = $.m.remove(k) }",
+            json!({"AA": 1, "BB": 2, "CC": 3}),
+        ),
+        (
+            "$.m.forEach((k, v) -> { if (k == 'C') { $.m.remove(k) } })",
+            json!({"A": 1, "B": 2}),
+        ),
+        (
+            "$.m.compute('A', (k, v) -> $.m.remove('B'))",
+            json!({"A": 2, "C": 3}),
+        ),
+    ] {
+        let text = format!("{text}; $.r = $.m").replace("}; ", "} ");
+        assert_eq!(compute_result(&text, V4), released);
+        let reason = compute_members(&text, V5).unwrap_err();
+        assert!(reason.contains("has added or removed a key"), "{reason}");
+    }
+    // As in Java, a loop does not notice a change in its last iteration.
+    let text = "for (k in $.m.keySet()) { if (k == 'C') { $.m.remove(k) } } $.r = $.m";
+    assert_eq!(compute_result(text, V5), json!({"A": 1, "B": 2}));
+}
+
+#[test]
+fn created_map_has_the_order_of_a_hash_map() {
+    // The result of OpenSearch 3.5, and that of release 0.3.0.
+    for (text, expected, released) in [
+        ("def m = ['q': 1, 'b': 2]; m.a = 3", "qab", "qba"),
+        (
+            "def m = [:]; m.computeIfAbsent('a', k -> 1); m.q = 1; m.merge('A', 1, (x, y) -> x)",
+            "Aaq",
+            "aqA",
+        ),
+        // The copy has 4 buckets.
+        ("def m = new HashMap(['a': 1, 'd': 2])", "da", "ad"),
+    ] {
+        let text = format!("{text}; $.r = String.join('', m.keySet())");
+        assert_eq!(compute_result(&text, V5), expected);
+        assert_eq!(compute_result(&text, V4), released);
+    }
+}
+
+#[test]
+fn code_that_checks_a_boxed_type_needs_version_5() {
+    let script = Script::compile_text("Double d = ctx._source.count; ctx._source.r = d").unwrap();
+    assert_eq!(script.get_code(V4), script.create_call("{}", 0).code);
+    assert_ne!(script.get_code(V5), script.get_code(V4));
 }
 
 #[test]
@@ -409,7 +459,7 @@ fn upgrade_accepts_ordinary_scripts() {
          if (newer.isEmpty()) { ctx.op = 'noop' } else { $.putAll(newer) }",
         "for (e in $.m.entrySet()) { if (e.value > 1) { $.n[e.getKey()] += e.getValue() } } for (x in $.l) { $.r = x }",
         "for (e in $.m.entrySet()) { e.setValue(e.value * 2) }",
-        "for (k in $.m.keySet()) { $.m.remove(k) }",
+        "for (k in new ArrayList($.m.keySet())) { $.m.remove(k) }",
         "def sum = 0; for (v in $.m.values()) { sum += v; $.count += v } $.r = sum",
         "for (v in ['a': $.n].values()) { v.A = 0 }",
         "$.v.forEach(v -> v.price = 0); $.m.forEach((k, v) -> $[k] = v)",

@@ -108,7 +108,7 @@ pub(super) fn create_edits(
     let arena = Bump::new();
     let schema = &change.index.definition.schema;
     let mut interpreter = (change.script.as_ref()).map(|script| {
-        let call = script.create_call(None);
+        let call = script.create_call(SemanticsVersion::CURRENT, None);
         let mut interpreter = Interpreter::new(call, schema, SemanticsVersion::CURRENT, &arena);
         interpreter.allows_key_change = change.destination.is_some();
         interpreter

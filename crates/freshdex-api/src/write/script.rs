@@ -110,8 +110,15 @@ impl InlineScript {
     }
 
     /// Returns a call whose `ctx._now` is `now_millis`, or else the current time.
-    pub fn create_call(&self, now_millis: Option<i64>) -> ScriptCall<'_> {
+    pub fn create_call(
+        &self,
+        semantics: SemanticsVersion,
+        now_millis: Option<i64>,
+    ) -> ScriptCall<'_> {
         let now_millis = now_millis.unwrap_or_else(|| jiff::Timestamp::now().as_millisecond());
-        self.script.create_call(&self.params_json, now_millis)
+        ScriptCall {
+            code: self.script.get_code(semantics),
+            ..self.script.create_call(&self.params_json, now_millis)
+        }
     }
 }

@@ -217,7 +217,7 @@ fn encode_script(
     }
     let mut call = ScriptCall {
         runs_on_upsert: options.is_upsert_scripted,
-        ..script.create_call(item.now_millis)
+        ..script.create_call(item.semantics, item.now_millis)
     };
     call.avoid_unsafe_keyed_loop(schema, item.semantics);
     Ok((call.encode_call(), Some(script.script)))

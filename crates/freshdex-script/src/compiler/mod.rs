@@ -5,7 +5,7 @@ mod loops;
 
 use std::collections::BTreeSet;
 
-use freshdex_core::operation::ScriptError;
+use freshdex_core::operation::{ScriptError, SemanticsVersion};
 use freshdex_core::script::SearchScript;
 
 use crate::code::{BinaryOperator, Instruction, Method, ScriptCall, Type, list_instructions};
@@ -41,6 +41,9 @@ pub enum ScriptKind {
 #[derive(Debug, Default)]
 pub struct Script {
     code: Vec<u8>,
+    /// Replaces `code` from semantics version 5, if the script assigns a variable of a boxed type.
+    version_5_code: Option<Vec<u8>>,
+    assigns_boxed_variable: bool,
     /// The code of each declaration and expression statement, in all branches.
     pub(crate) statements: Vec<Vec<u8>>,
     /// The members of `ctx._source` that literals name.
@@ -58,7 +61,11 @@ pub struct Script {
 
 impl Script {
     pub fn compile_text(text: &str) -> Result<Self, ScriptError> {
-        Self::compile_kind(text, ScriptKind::Update)
+        let mut script = Self::compile_kind(text, ScriptKind::Update, false)?;
+        if script.assigns_boxed_variable {
+            script.version_5_code = Some(Self::compile_kind(text, ScriptKind::Update, true)?.code);
+        }
+        Ok(script)
     }
 
     /// Compiles a read-only script. `params_json` is a JSON object.
@@ -67,7 +74,7 @@ impl Script {
         kind: ScriptKind,
         params_json: String,
     ) -> Result<SearchScript, ScriptError> {
-        let code = Self::compile_kind(text, kind)?.code;
+        let code = Self::compile_kind(text, kind, false)?.code;
         let has_instruction = |predicate: fn(Instruction<'_>) -> bool| {
             list_instructions(&code).any(|(instruction, _)| predicate(instruction))
         };
@@ -80,10 +87,15 @@ impl Script {
         })
     }
 
-    fn compile_kind(text: &str, kind: ScriptKind) -> Result<Self, ScriptError> {
+    fn compile_kind(
+        text: &str,
+        kind: ScriptKind,
+        checks_boxed_types: bool,
+    ) -> Result<Self, ScriptError> {
         let program = parse_script(text)?;
         let mut compiler = Compiler {
             kind,
+            checks_boxed_types,
             functions: &program.functions,
             ..Compiler::default()
         };
@@ -112,6 +124,14 @@ impl Script {
         self.needs_version_4
     }
 
+    /// Returns the code for `semantics`, which an earlier version may be unable to decode.
+    pub fn get_code(&self, semantics: SemanticsVersion) -> &[u8] {
+        (self.version_5_code.as_ref())
+            .filter(|_| semantics >= SemanticsVersion::V5)
+            .unwrap_or(&self.code)
+    }
+
+    /// The call has the code for the earliest semantics version. See [`Self::get_code`].
     pub fn create_call<'a>(&'a self, params_json: &'a str, now_millis: i64) -> ScriptCall<'a> {
         ScriptCall {
             runs_on_upsert: false,
@@ -126,6 +146,8 @@ impl Script {
 struct Compiler<'a> {
     script: Script,
     kind: ScriptKind,
+    /// Whether an assignment to a variable of a boxed type fails for another number, instead of converting it.
+    checks_boxed_types: bool,
     functions: &'a [Function<'a>],
     /// `Some` within a function or a lambda.
     return_type: Option<Type>,
@@ -188,6 +210,16 @@ impl<'a> Compiler<'a> {
         let mut code = Vec::new();
         encode_instruction(&mut code, unboxed_instruction);
         (self.script.code).extend(join_branches(Instruction::JumpIfNull, code, &[]));
+    }
+
+    /// Converts the value on the stack for a variable of type `declared`.
+    fn emit_assignment_conversion(&mut self, declared: Type) {
+        let is_boxed = declared > Type::Def;
+        self.script.assigns_boxed_variable |= is_boxed;
+        match is_boxed && self.checks_boxed_types {
+            true => encode_instruction(&mut self.script.code, Instruction::Convert(declared)),
+            false => self.emit_instruction(Instruction::Convert(declared)),
+        }
     }
 
     /// Returns the code that `compile` emits, instead of appending it.
@@ -318,7 +350,7 @@ impl<'a> Compiler<'a> {
             (None, _) if declared <= Type::Double => self.emit_instruction(Instruction::Int(0)),
             (None, _) => self.emit_instruction(Instruction::Null),
         }
-        self.emit_instruction(Instruction::Convert(declared));
+        self.emit_assignment_conversion(declared);
         let slot = self.declare_local(name, declared)?;
         self.emit_instruction(Instruction::StoreLocal(slot));
         Ok(())
@@ -656,7 +688,7 @@ impl<'a> Compiler<'a> {
             }
         }
         self.compile_new_value(assignment, Declared)?;
-        self.emit_instruction(Instruction::Convert(declared));
+        self.emit_assignment_conversion(declared);
         self.emit_instruction(Instruction::StoreLocal(slot));
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::Pop);

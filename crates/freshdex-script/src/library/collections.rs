@@ -51,7 +51,9 @@ impl<'a> Run<'_, 'a> {
             (CopyList, &[Value::Int(_)]) => self.create_counted_list(Vec::new(), Origin::Script)?,
             (CopyMap, &[source]) => {
                 self.heap.count_collection(0)?;
-                let map = self.heap.create_map(Entries::default(), Origin::Script);
+                let map = self
+                    .heap
+                    .create_hash_map(Entries::default(), Origin::Script);
                 self.call_method(map, Method::PutAll, [source, Value::Null])?;
                 map
             }
@@ -111,6 +113,8 @@ impl<'a> Run<'_, 'a> {
             }
             (ForEach | ReplaceAll, &[lambda]) if self.heap.has_version_5() => {
                 let mut index = 0;
+                let map = (self.heap.find_live_view(list)).map(|view| view.map as usize);
+                let structure = map.map(|map| (map, self.heap.maps[map].structure_version));
                 self.visit_elements(receiver, &mut |run, element| {
                     let result = run.call_lambda(lambda, &[element])?;
                     if builtin == ReplaceAll {
@@ -120,6 +124,9 @@ impl<'a> Run<'_, 'a> {
                     }
                     Ok(true)
                 })?;
+                if let Some((map, structure_version)) = structure {
+                    self.heap.check_structure(map, structure_version)?;
+                }
                 match builtin {
                     ForEach => receiver,
                     _ => Value::Null,
@@ -188,13 +195,23 @@ impl<'a> Run<'_, 'a> {
     ) -> ScriptResult<Value<'a>> {
         if let Some(view) = self.heap.find_live_view(list) {
             let map = view.map as usize;
-            let keys = Vec::from_iter(self.heap.maps[map].content.keys().copied());
-            let (mut keys, mut has_removed) = (keys.into_iter(), false);
-            self.visit_elements(Value::List(list), &mut |run, element| {
-                if let Some(key) = keys.next()
+            let (mut entries, mut has_removed) =
+                (self.heap.maps[map].list_entries().into_iter(), false);
+            let elements = self
+                .heap
+                .start_iteration(Value::List(list))?
+                .expect_list()?;
+            self.visit_elements(Value::List(elements), &mut |run, element| {
+                let structure_version = run.heap.maps[map].structure_version;
+                if let Some((key, _)) = entries.next()
                     && is_removed(run, element)?
                 {
+                    run.heap.check_structure(map, structure_version)?;
                     run.change_entry(Value::Map(map), key, None)?;
+                    // An iteration continues after its own removal.
+                    if let Origin::View(view) = &mut run.heap.lists[elements].origin {
+                        view.structure_version = run.heap.maps[map].structure_version;
+                    }
                     has_removed = true;
                 }
                 Ok(true)
@@ -255,6 +272,16 @@ impl<'a> Run<'_, 'a> {
             (builtin, arguments)
         {
             let old_value = self.get_element(map, key)?;
+            let mut structure = None;
+            if let Value::Map(index) = map {
+                let state = &mut self.heap.maps[index];
+                structure = Some((index, state.structure_version));
+                if let Some(order) =
+                    (state.hash_order.as_mut()).filter(|_| builtin != ComputeIfPresent)
+                {
+                    order.grow_if_full();
+                }
+            }
             let new_value = match (builtin, old_value == Value::Null) {
                 (ComputeIfAbsent, false) | (ComputeIfPresent, true) => return Ok(old_value),
                 (ComputeIfAbsent, true) => self.call_lambda(lambda, &[key])?,
@@ -262,10 +289,17 @@ impl<'a> Run<'_, 'a> {
                 (Merge, false) => self.call_lambda(lambda, &[old_value, arguments[1]])?,
                 _ => self.call_lambda(lambda, &[key, old_value])?,
             };
+            if let Some((index, structure_version)) = structure {
+                self.heap.check_structure(index, structure_version)?;
+                self.heap.maps[index].prepends_keys = true;
+            }
             match new_value {
                 Value::Null if builtin == ComputeIfAbsent => {}
                 Value::Null => drop(self.call_method(map, Method::Remove, [key, Value::Null])?),
                 _ => self.set_element(map, key, new_value)?,
+            }
+            if let Some((index, _)) = structure {
+                self.heap.maps[index].prepends_keys = false;
             }
             return Ok(new_value);
         }
@@ -292,13 +326,15 @@ impl<'a> Run<'_, 'a> {
                 self.call_method(values, Method::Contains, [value, Value::Null])
             }
             (ForEach | ReplaceAll, &[lambda]) => {
-                for (key, mut value) in self.heap.maps[index].content.clone() {
+                let structure_version = self.heap.maps[index].structure_version;
+                for (key, mut value) in self.heap.maps[index].list_entries() {
                     if has_version_5 {
                         self.heap.count_work(key.len())?;
                         value = *self.heap.maps[index].content.get(key).unwrap_or(&value);
                     }
                     let key = Value::String(key);
                     let result = self.call_lambda(lambda, &[key, value])?;
+                    self.heap.check_structure(index, structure_version)?;
                     if builtin == ReplaceAll {
                         self.set_element(map, key, result)?;
                     }

@@ -157,16 +157,7 @@ impl<'a> Run<'_, 'a> {
                 };
                 return self.create_counted_list(parts, origin);
             }
-            _ => {
-                let add_unit =
-                    |hash: i32, unit: u16| hash.wrapping_mul(31).wrapping_add(unit.into());
-                return Ok(Value::Int(
-                    self.heap
-                        .get_utf16_units(text)
-                        .into_iter()
-                        .fold(0, add_unit),
-                ));
-            }
+            _ => return Ok(Value::Int(self.heap.compute_hash(text))),
         };
         self.heap.restore_surrogate_halves(text, &result)
     }

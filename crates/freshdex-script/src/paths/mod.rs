@@ -244,7 +244,13 @@ impl<'a> Run<'_, 'a> {
         if has_entries {
             self.heap.record_whole_use(index, destination)?;
         }
-        for (key, value) in self.heap.maps[index].content.clone() {
+        let entries = self.heap.maps[index].list_entries();
+        if let Value::Map(destination) = destination
+            && let Some(order) = &mut self.heap.maps[destination].hash_order
+        {
+            order.reserve_keys(entries.len());
+        }
+        for (key, value) in entries {
             self.heap.count_work(ELEMENT_WORK_BYTES)?;
             let origin = self.heap.get_entry_origin(Value::Map(index), key);
             let origin = origin.filter(|_| has_entries);

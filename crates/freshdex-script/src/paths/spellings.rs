@@ -4,7 +4,7 @@
 //! `"size": {"width": ...}`. Invariant: only a stored value at a path that the script has assigned is dropped.
 
 use super::join_path;
-use crate::heap::{ELEMENT_WORK_BYTES, Origin};
+use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
 use crate::interpreter::{MemberState, Run};
 use crate::value::{ScriptResult, Value};
 
@@ -57,7 +57,7 @@ impl<'a> Run<'_, 'a> {
                 Ok(self.heap.create_list(elements, origin))
             }
             Value::Map(index) => {
-                let mut entries = self.heap.maps[index].content.clone();
+                let mut entries = Entries::from_iter(self.heap.maps[index].list_entries());
                 self.heap.count_element(depth)?;
                 self.heap
                     .count_work(4 * (1 + entries.len()) * ELEMENT_WORK_BYTES)?;

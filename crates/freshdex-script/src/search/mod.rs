@@ -215,7 +215,7 @@ impl ScriptRunner {
             if let Value::Map(index) = run.params {
                 for &(name, number) in variables {
                     let name = &*storage.arena.alloc_str(name);
-                    (run.heap.maps[index].content).insert(name, Value::Double(number));
+                    run.heap.insert_entry(index, name, Value::Double(number));
                 }
             }
             run.execute_code(&storage.script.code)?;
