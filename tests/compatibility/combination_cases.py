@@ -110,6 +110,9 @@ def list_indexed_prefix_requests() -> Iterator[Request]:
         for slop in [0, 1]
     ]
     yield from list_index_requests(properties, rows, searches)
+    titles = ["red shoe", "red shirt red", "shoe", "shoe shirt sh big red hat", "blue hat", "red shoe red shirt"]
+    searches = [{"query": {"match_phrase_prefix": {"title": text}}} for text in ["red sh", "big red ha", "red xy"]]
+    yield from list_index_requests({"title": words}, [{"title": title} for title in titles], searches)
 
 
 def list_boolean_requests() -> Iterator[Request]:
@@ -121,13 +124,66 @@ def list_boolean_requests() -> Iterator[Request]:
     leaves += [{"terms": {"sale": values}} for values in [[False], [True, False]]]
     leaves += [{"range": {"sale": bounds}} for bounds in [{"gt": False}, {"gte": False}, {"lte": False}]]
     leaves += [{"match": {"new": "false"}}, {"query_string": {"query": "sale:true^3 code:a"}}]
+    leaves += [
+        {"multi_match": {"query": value, "type": "cross_fields", "fields": fields, "tie_breaker": 0.5}}
+        for value in [True, False]
+        for fields in [["sale", "new"], ["sale^2", "new", "code"]]
+    ]
     searches: list[Json] = []
     for leaf in leaves:
         searches += [{"query": leaf}, {"query": leaf, "min_score": 0.6, "sort": "_id"}]
         searches.append({"query": {"bool": {"should": [leaf, {"term": {"new": True}}]}}})
         searches.append({"rescore": {"query": {"rescore_query": leaf}}})
+    for leaf in [{"term": {"sale": True}}, {"term": {"new": True}}]:
+        clause = {"function_score": {"query": leaf, "min_score": 0.6}}
+        searches += [{"query": {"constant_score": {"filter": clause}}}, {"post_filter": clause}]
+        searches.append({"size": 0, "aggs": {"some": {"filters": {"filters": [clause]}}}})
+        searches.append({"query": {"function_score": {"functions": [{"filter": clause, "weight": 2}]}}})
+        searches.append(
+            {"query": {"bool": {"must": {"match_all": {}}, "should": {"bool": {"filter": clause, "_name": "a"}}}}}
+        )
     properties = {"sale": "boolean", "new": "boolean", "hidden": {"type": "boolean", "index": False}, "code": "keyword"}
     yield from list_index_requests(properties, rows, searches)
+
+
+def list_cross_field_requests() -> Iterator[Request]:
+    """A word is in more titles than `brand` has words."""
+    rows: list[Json] = [{"title": "red shoe"}] * 5 + [{"title": "hat"}] * 3 + [{"brand": "red"}, {"brand": "acme"}]
+    query = {"multi_match": {"query": "red hat", "type": "cross_fields", "fields": ["title", "brand"]}}
+    yield from list_index_requests({"title": "text", "brand": "text"}, rows, [{"query": query}])
+
+
+def list_child_score_requests() -> Iterator[Request]:
+    """The statistics of a `boolean` and of a fuzzy `keyword` count children."""
+    fields = {"sale": {"type": "boolean"}, "new": {"type": "boolean"}, "code": {"type": "keyword"}}
+    rows: list[Json] = [
+        {"variants": [{"sale": True, "code": "abc"}] * 3 + [{"new": True}]},
+        {"variants": [{"sale": [True, False, True], "code": ["abc", "abd", "abc"]}, {"sale": False, "new": False}]},
+        {"variants": {"sale": True, "new": False, "code": "xbd"}},
+        {},
+    ]
+    leaves: list[Json] = [{"term": {f"variants.{name}": value}} for name in ["sale", "new"] for value in [True, False]]
+    leaves += [{"bool": {"should": leaves[:]}}, {"fuzzy": {"variants.code": "abd"}}]
+    leaves.append({"multi_match": {"query": True, "type": "cross_fields", "fields": ["variants.sale", "variants.new"]}})
+    searches = [
+        {"query": create_nested("variants", leaf, score_mode=mode, inner_hits={"_source": False})}
+        for leaf in leaves
+        for mode in ["sum", "none"]
+    ]
+    yield from list_index_requests({"variants": {"type": "nested", "properties": fields}}, rows, searches)
+
+
+def list_option_requests() -> Iterator[Request]:
+    name = {"type": "completion", "contexts": [{"name": "kind", "type": "category"}]}
+    rows = [{"name": {"input": "red", "weight": 3, "contexts": {"kind": "a"}}, "title": ["red shoe", "blue hat"]}]
+    searches: list[Json] = [{"suggest": {}}, {"query": {"match": {"_index": PATH[1:]}}}]
+    for boost in [0.5, 1.5, 2]:
+        completion = {"field": "name", "contexts": {"kind": [{"context": "a", "boost": boost}]}}
+        searches.append({"suggest": {"names": {"prefix": "r", "completion": completion}}})
+    for slop in [99, 100, 200]:
+        query = {"match_phrase": {"title": {"query": "shoe blue", "slop": slop}}}
+        searches.append({"query": query, "highlight": {"fields": {"title": {}}}})
+    yield from list_index_requests({"name": name, "title": "text"}, rows, searches)
 
 
 def list_character_class_requests() -> Iterator[Request]:
@@ -221,6 +277,9 @@ def list_combination_cases() -> Iterator[Request]:
     yield from list_term_requests()
     yield from list_indexed_prefix_requests()
     yield from list_boolean_requests()
+    yield from list_cross_field_requests()
+    yield from list_child_score_requests()
+    yield from list_option_requests()
     yield from list_character_class_requests()
     yield from list_completion_gap_requests()
     yield from list_catch_all_template_requests()

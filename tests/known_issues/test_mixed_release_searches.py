@@ -1,7 +1,7 @@
 """Searches of a cluster with one node of release 0.3.0 and one newer node."""
 
 from cluster_harness import Cluster, ClusterTest, get_release_binary, require_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_test_case import list_ids
 from servers import Json
 
@@ -46,9 +46,16 @@ class MixedReleaseTest(ClusterTest):
         }
         self.check_status("/shop/_search?search_type=dfs_query_then_fetch", {"nested": nested})
 
-    @expect_failure
     def test_query_string_accepts_words_after_a_comparison(self) -> None:
         self.check_status("/shop/_search", {"query_string": {"query": ">5 red", "default_field": "title"}})
+
+    def test_comparison_of_a_text_matches_on_every_node(self) -> None:
+        cluster = self.start_mixed_cluster()
+        expected_counts = {">=red": ROW_COUNT, ">red": 0, ">re": ROW_COUNT, ">s": 0, ">5 z": ROW_COUNT}
+        expected_counts |= {"<=red": ROW_COUNT, "<red": 0, "<reds": ROW_COUNT, "<re": 0, "<s": ROW_COUNT}
+        for text, count in expected_counts.items():
+            body = {"query": {"query_string": {"query": text, "default_field": "title"}}}
+            self.assertEqual(cluster.fetch_json("POST", "/shop/_count", body, NEW_NODE)["count"], count, text)
 
     def test_exact_keyword_scores_at_least_as_much_as_a_similar_one(self) -> None:
         cluster = self.start_mixed_cluster()

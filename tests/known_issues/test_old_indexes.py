@@ -7,6 +7,7 @@ import zlib
 from pathlib import Path
 
 from cluster_harness import Cluster, ClusterTest, get_release_binary, require_result
+from expected_failure import check_promise, expect_failure
 from node_test_case import ENVIRONMENT, NodeTestCase, list_ids, run_node, run_store
 from servers import REPOSITORY_ROOT, Json, wait_until
 
@@ -59,19 +60,31 @@ class OldIndexTest(NodeTestCase):
             self.assertEqual(self.node.send_request("POST", "/_freshdex/rebuild/products", body).status, status)
 
     def test_text_repair_ignores_later_copy_to(self) -> None:
+        self.assertEqual(self.list_matches_after_repair(["description"], "title"), ["new"])
+
+    def test_text_repair_of_a_removed_value_ignores_later_copy_to(self) -> None:
+        self.assertEqual(self.list_matches_after_repair(["description"], "promotion"), ["new"])
+
+    @expect_failure
+    def test_text_repair_ignores_two_later_copy_to_rules(self) -> None:
+        check_promise(self.list_matches_after_repair(["description", "subtitle"], "promotion"), ["new"])
+
+    def list_matches_after_repair(self, copied_fields: list[str], target: str) -> list[str]:
+        """Copies each field in turn to `target`, and returns the rows that then match the word of `description`."""
         # Paused merges delay the repair until the mapping has changed.
         paused = (b'"merges_paused":false', b'"merges_paused":true')
         self.start_on_released_store("version-2-killed", "cluster/*/states/*", *paused)
-        self.require_success(
-            "PUT", "/changes/_mapping", {"properties": {"description": {"type": "text", "copy_to": "title"}}}
-        )
+        for name in copied_fields:
+            self.require_success(
+                "PUT", "/changes/_mapping", {"properties": {name: {"type": "text", "copy_to": target}}}
+            )
         self.require_success("PUT", "/changes/_doc/new", {"description": "leather"})
-        self.assertEqual(self.list_matches("title", "leather"), ["new"])
+        self.assertEqual(self.list_matches(target, "leather"), ["new"])
         self.assertNotEqual(self.list_matches("title", "blue"), [])
         self.require_success("POST", "/_freshdex/merges/resume")
         # Only the stale entries have this word.
         wait_until(lambda: not self.list_matches("title", "blue"), self.node.process, self.node.log_path)
-        self.assertEqual(self.list_matches("title", "leather"), ["new"])
+        return self.list_matches(target, "leather")
 
 
 class AnalysisVersionTest(ClusterTest):

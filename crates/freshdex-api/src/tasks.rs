@@ -9,8 +9,8 @@ use http::StatusCode;
 use serde_json::json;
 
 use crate::by_query::{
-    ChangeByQuery, convert_snapshot_error, find_destination, parse_index_names, report_failure,
-    run_change, wait_for_membership,
+    ChangeByQuery, check_uncertain_rows, convert_snapshot_error, find_destination,
+    parse_index_names, report_failure, run_change, wait_for_membership,
 };
 use crate::error::ApiError;
 use crate::handlers::Request;
@@ -122,6 +122,7 @@ async fn start_task(
         let pinned = api.service.clone().pin_index(&change.index).await?;
         pinned.delay_drains().await?;
         check_year_numbers(api, &change.index, Some(&*pinned), &search).await?;
+        check_uncertain_rows(&change.index.definition, &pinned, &search.request.query).await?;
         pinned
             .open_scroll(search.request, !search.is_unordered)
             .await

@@ -3,6 +3,7 @@
 pub mod function_score;
 pub mod more_like_this;
 pub mod nested;
+pub mod scored_leaves;
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -66,6 +67,7 @@ pub enum Query {
     },
     Fuzzy(FuzzyQuery),
     /// One of these text fields, each with a boost, contains `token`. All score it as if it were equally common.
+    /// From cluster version 5, they can instead all be `boolean` fields.
     CrossFields {
         fields: Vec<(FieldId, f32)>,
         token: String,
@@ -296,4 +298,16 @@ pub struct MultiPhraseQuery {
     pub slop: u32,
     /// If set, the tokens of the last position are prefixes, which together stand for this many tokens.
     pub prefix_expansions: Option<u32>,
+}
+
+impl MultiPhraseQuery {
+    /// The `prefix_expansions` that stands for all completions. From cluster version 5, they score as one term.
+    pub const ALL_COMPLETIONS: u32 = u32::MAX;
+
+    /// Returns the prefixes if they stand for [all completions](Self::ALL_COMPLETIONS).
+    pub fn find_unlimited_prefixes(&self) -> Option<&[String]> {
+        let (_, prefixes) = self.positions.last()?;
+        (self.prefix_expansions == Some(Self::ALL_COMPLETIONS) && self.slop == 0)
+            .then_some(prefixes)
+    }
 }

@@ -144,6 +144,41 @@ impl SearchRequest {
         queries
     }
 
+    /// Visits each clause in any part of the request, after the clauses within it.
+    pub fn visit_clauses_mut(&mut self, visit: &mut impl FnMut(&mut Query)) {
+        fn visit_query(query: &mut Query, visit: &mut impl FnMut(&mut Query)) {
+            (query.list_children_mut()).for_each(|child| visit_query(child, visit));
+            visit(query);
+        }
+        fn visit_sort(keys: &mut [SortKey], visit: &mut impl FnMut(&mut Query)) {
+            for key in keys {
+                if let SortTarget::Nested(sort) = &mut key.target {
+                    (sort.levels.iter_mut()).for_each(|(_, filter)| visit_query(filter, visit));
+                }
+            }
+        }
+        (self.list_queries_mut().into_iter()).for_each(|query| visit_query(query, visit));
+        visit_sort(&mut self.sort, visit);
+        (self.list_top_hits_mut().into_iter())
+            .for_each(|request| visit_sort(&mut request.sort, visit));
+        let Some(phases) = &mut self.phases else {
+            return;
+        };
+        (phases
+            .rescorers
+            .iter_mut()
+            .map(|rescorer| &mut rescorer.query))
+        .chain(&mut phases.named_queries)
+        .for_each(|query| visit_query(query, visit));
+        let mut inner_hits = Vec::from_iter(&mut phases.inner_hits);
+        while let Some(request) = inner_hits.pop() {
+            visit_query(&mut request.query, visit);
+            (request.named_queries.iter_mut()).for_each(|(_, query)| visit_query(query, visit));
+            visit_sort(&mut request.sort, visit);
+            inner_hits.extend(&mut request.children);
+        }
+    }
+
     /// Returns whether `search_after` has fewer values than `sort` has keys.
     pub fn has_partial_cursor(&self) -> bool {
         (self.search_after.as_ref()).is_some_and(|values| values.len() < self.sort.len())

@@ -186,6 +186,10 @@ pub fn classify_request(request: &SearchRequest) -> QueryClass {
 
 fn classify_query(query: &Query) -> QueryClass {
     match query {
+        // The token of a `boolean`.
+        Query::Match { tokens, .. } if tokens == &["true"] || tokens == &["false"] => {
+            QueryClass::Filter
+        }
         Query::Match { .. }
         | Query::Phrase { .. }
         | Query::PhrasePrefix { .. }

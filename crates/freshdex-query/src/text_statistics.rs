@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 
 use freshdex_core::query::Query;
-use freshdex_core::query::nested::ChildScoreMode;
+use freshdex_core::query::scored_leaves::{ScoredLeaf, add_scored_leaves};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::schema::nested::get_values_id;
 use freshdex_core::scoring::{TextStatistics, TokenStatistics};
@@ -14,7 +14,7 @@ use freshdex_shard::{Snapshot, TextIndex};
 use freshdex_text::TextSearcher;
 
 use crate::aggregation::uses_scores;
-use crate::compile::{collect_boolean_statistics, collect_keyword_statistics};
+use crate::compile::{collect_boolean_statistics, collect_keyword_statistics, create_prefix_token};
 use crate::context::SearchContext;
 use crate::filter::get_field;
 use crate::nested::open_span_reader;
@@ -68,30 +68,35 @@ fn add_leaf_statistics(
     statistics: &mut TextStatistics,
 ) -> Result<()> {
     let snapshot = context.snapshot;
+    if !(snapshot.get_schema()).is_visible_in(field_id, leaf.object_id) {
+        return Ok(());
+    }
+    let statistics_id = leaf.object_id.map_or(field_id, |_| get_values_id(field_id));
     if get_field(snapshot, field_id)?.kind == FieldKind::Boolean {
-        (statistics.0).insert(field_id, collect_boolean_statistics(context, field_id)?);
+        if let Entry::Vacant(entry) = statistics.0.entry(statistics_id) {
+            entry.insert(collect_boolean_statistics(
+                context,
+                field_id,
+                leaf.object_id,
+            )?);
+        }
         return Ok(());
     }
     if let Query::Fuzzy(query) = leaf.query
         && get_field(snapshot, field_id)?.is_attribute()
     {
-        let mut field = collect_keyword_statistics(context, query)?;
-        let earlier = statistics.0.remove(&field_id).unwrap_or_default();
+        let mut field = collect_keyword_statistics(context, query, leaf.object_id)?;
+        let earlier = statistics.0.remove(&statistics_id).unwrap_or_default();
         (field.document_frequencies).extend(earlier.document_frequencies);
-        statistics.0.insert(field_id, field);
+        statistics.0.insert(statistics_id, field);
         return Ok(());
     }
     // The search itself reports a field without an index.
-    let Some(index) = (snapshot.get_text_index(field_id)).filter(|_| {
-        snapshot
-            .get_schema()
-            .is_visible_in(field_id, leaf.object_id)
-    }) else {
+    let Some(index) = snapshot.get_text_index(field_id) else {
         return Ok(());
     };
     let searcher = create_searcher(index, context.budget);
     let totals = searcher.get_statistics();
-    let statistics_id = leaf.object_id.map_or(field_id, |_| get_values_id(field_id));
     let field = statistics
         .0
         .entry(statistics_id)
@@ -102,7 +107,18 @@ fn add_leaf_statistics(
             token_count: totals.token_count,
             ..TokenStatistics::default()
         });
-    for token in list_tokens(leaf.query, &searcher)? {
+    let tokens = match leaf.query {
+        Query::MultiPhrase(query)
+            if let (Some(prefixes), None) = (query.find_unlimited_prefixes(), leaf.object_id) =>
+        {
+            let count = searcher.count_prefix_occurrences(prefixes)?.len() as u64;
+            (field.document_frequencies).insert(create_prefix_token(prefixes), count);
+            let words = query.positions.iter().rev().skip(1);
+            words.flat_map(|(_, tokens)| tokens.clone()).collect()
+        }
+        query => list_tokens(query, &searcher)?,
+    };
+    for token in tokens {
         if let Entry::Vacant(entry) = field.document_frequencies.entry(token) {
             let token = entry.key();
             (context.budget).charge_memory(TOKEN_OVERHEAD_BYTES + token.len())?;
@@ -182,62 +198,11 @@ pub fn check_shared_statistics(request: &SearchRequest) -> Result<()> {
     Ok(())
 }
 
-/// A clause whose score depends on statistics.
-#[derive(Clone, Copy)]
-struct ScoredLeaf<'q> {
-    query: &'q Query,
-    /// That of the innermost `nested` query around it.
-    object_id: Option<FieldId>,
-}
-
-fn add_scored_leaves<'q>(
-    query: &'q Query,
-    is_scored: bool,
-    object_id: Option<FieldId>,
-    leaves: &mut Vec<ScoredLeaf<'q>>,
-) {
-    let mut add_children = |children: &mut dyn Iterator<Item = &'q Query>, is_scored| {
-        children.for_each(|child| add_scored_leaves(child, is_scored, object_id, leaves))
-    };
-    match query {
-        Query::Match { .. }
-        | Query::Synonym { .. }
-        | Query::Phrase { .. }
-        | Query::PhrasePrefix { .. }
-        | Query::MultiPhrase(_)
-        | Query::Fuzzy(_)
-        | Query::CrossFields { .. }
-        | Query::CrossFieldSynonyms { .. } => {
-            leaves.extend(is_scored.then_some(ScoredLeaf { query, object_id }))
-        }
-        Query::Bool(query) => {
-            add_children(&mut query.must.iter().chain(&query.should), is_scored);
-            add_children(&mut query.filter.iter().chain(&query.must_not), false);
-        }
-        Query::FunctionScore(query) => {
-            add_children(&mut std::iter::once(&*query.query), is_scored);
-            add_children(&mut query.filters.iter(), false);
-        }
-        Query::Nested(nested) => {
-            let is_scored = is_scored && nested.score_mode != ChildScoreMode::None;
-            add_scored_leaves(&nested.query, is_scored, Some(nested.object_id), leaves);
-        }
-        Query::MinScore { .. } => add_children(&mut query.list_children(), true),
-        Query::ScriptScore { script, .. } => {
-            add_children(&mut query.list_children(), is_scored && script.uses_score)
-        }
-        Query::ConstantScore { .. } | Query::Knn { .. } | Query::ExactVector { .. } => {
-            add_children(&mut query.list_children(), false)
-        }
-        _ => add_children(&mut query.list_children(), is_scored),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use freshdex_core::aggregation::{Aggregation, AggregationKind};
     use freshdex_core::query::BoolQuery;
-    use freshdex_core::query::nested::NestedQuery;
+    use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
     use freshdex_core::search::{SortKey, SortTarget};
 
     use super::*;

@@ -39,6 +39,7 @@ impl std::iter::Sum for FieldStatistics {
 #[derive(Clone, Copy, Debug)]
 pub struct Bm25 {
     document_count: u64,
+    token_count: u64,
     pub(crate) average_length: f32,
     pub(crate) k1: f32,
     pub(crate) b: f32,
@@ -48,10 +49,15 @@ impl Bm25 {
     pub fn new(statistics: FieldStatistics) -> Self {
         Self {
             document_count: statistics.document_count,
+            token_count: statistics.token_count,
             average_length: statistics.compute_average_length(),
             k1: K1,
             b: B,
         }
+    }
+
+    pub fn with_parameters(self, k1: f32, b: f32) -> Self {
+        Self { k1, b, ..self }
     }
 
     pub(crate) fn with_statistics(self, statistics: FieldStatistics) -> Self {
@@ -64,6 +70,10 @@ impl Bm25 {
 
     pub fn get_document_count(&self) -> u64 {
         self.document_count
+    }
+
+    pub fn get_token_count(&self) -> u64 {
+        self.token_count
     }
 
     /// Impacts are computed with the default parameters.

@@ -11,6 +11,7 @@
   | Refuse the texts that look like an address | The object can also have been a `half_float` or a `nested` field, with any values |
   | Refuse the fields without a value | A target can have other sources |
   | Refuse every search beside an unconfirmed object | This is complete, but the upgrade would stop all searches of each old index with a disabled object |
+  | Recover the template from the store | A cluster state holds only the current templates, and the stored values are no evidence: a user's own disabled object can have the same ones |
 
   The answer agrees with the mapping that `GET _mapping` shows, and changes by query that could select such a row by absence get 400.
 - **Test:** `test_search_covers_lost_copy_to_target_without_its_template` in `tests/known_issues/test_open_answers_old_indexes.py` is expected to fail.

@@ -10,9 +10,11 @@ mod progress;
 mod reindex;
 mod request;
 mod runner;
+mod uncertain_rows;
 
 pub use interruption::report_failure;
 pub use membership::wait_for_membership;
 pub use reindex::{find_destination, parse_index_names};
 pub use request::ChangeByQuery;
 pub use runner::{convert_snapshot_error, run_change};
+pub use uncertain_rows::check_uncertain_rows;

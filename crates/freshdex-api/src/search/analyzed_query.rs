@@ -311,7 +311,12 @@ impl QueryParser<'_> {
             if let (0, Some((_, prefixes))) = (slop, path.last())
                 && self.has_indexed_prefixes(field_id, prefixes)?
             {
-                return self.create_unlimited_phrase_prefix(field_id, path, options);
+                return Ok(Query::MultiPhrase(MultiPhraseQuery {
+                    field_id,
+                    positions: path,
+                    slop,
+                    prefix_expansions: Some(MultiPhraseQuery::ALL_COMPLETIONS),
+                }));
             }
         }
         if slop > 0 || path.iter().any(|(_, tokens)| tokens.len() > 1) {
@@ -334,30 +339,6 @@ impl QueryParser<'_> {
             },
             false => Query::Phrase { field_id, tokens },
         })
-    }
-
-    /// Returns a phrase prefix without `max_expansions`. Its completions do not count toward its score.
-    fn create_unlimited_phrase_prefix(
-        &mut self,
-        field_id: FieldId,
-        mut positions: Vec<(u32, Vec<String>)>,
-        options: &MatchOptions<'_, '_>,
-    ) -> Result<Query> {
-        if let [(_, prefixes)] = &positions[..] {
-            let queries = prefixes
-                .iter()
-                .map(|prefix| self.create_prefix_query(field_id, prefix));
-            return Ok(combine_best(queries.collect(), 0.0));
-        }
-        let filter = Query::MultiPhrase(MultiPhraseQuery {
-            field_id,
-            positions: positions.clone(),
-            slop: 0,
-            prefix_expansions: Some(u32::MAX),
-        });
-        positions.pop();
-        let words = self.create_phrase(Target::Field(field_id), positions, 0, false, options)?;
-        Ok(super::scope::intersect_queries(words, filter))
     }
 
     /// Returns whether the field's `index_prefixes` covers all `prefixes`. OpenSearch then applies no `max_expansions`.

@@ -1,80 +1,31 @@
 //! As in OpenSearch, a query for one value of a `boolean` has the BM25 score of a term.
+//!
+//! Every such clause is replaced, wherever it is. Only a shard's compiler decides whether its score is observed.
 
 use std::ops::RangeBounds;
 
 use freshdex_core::Schema;
 use freshdex_core::cluster_version::ClusterVersion;
-use freshdex_core::query::{BoolQuery, Query};
+use freshdex_core::query::Query;
 use freshdex_core::schema::FieldKind;
-use freshdex_core::search::SortTarget;
 use freshdex_core::value::Scalar;
 
 use super::Search;
+use super::version_4_queries::convert_for_version_4;
 
 impl Search {
-    /// Replaces those clauses by a [`Query::Match`]. Below cluster version 5, they score 1 on every node, and so do
-    /// fuzzy keywords.
+    /// Replaces those clauses by a [`Query::Match`]. Below cluster version 5, it instead replaces the clauses that the
+    /// nodes would not all score alike.
     pub(crate) fn score_boolean_terms(&mut self, schema: &Schema, version: ClusterVersion) {
-        let request = &mut self.request;
-        if version < ClusterVersion::V5 {
-            let rescorers = (request.phases.iter_mut()).flat_map(|phases| &mut phases.rescorers);
-            return (rescorers.map(|rescorer| &mut rescorer.query))
-                .chain([&mut request.query])
-                .for_each(|query| remove_fuzzy_keyword_scores(schema, query));
-        }
-        let may_use_scores = request.phases.is_some()
-            || !request.aggregations.is_empty()
-            || request.limit > 0 && request.sort.is_empty()
-            || (request.sort.iter())
-                .any(|key| matches!(key.target, SortTarget::Score | SortTarget::Script { .. }));
-        convert_clauses(schema, &mut request.query, may_use_scores);
-        if let Some(phases) = &mut request.phases {
-            let groups = (phases.inner_hits.iter_mut()).filter(|inner| inner.object_id.is_none());
-            (phases
-                .rescorers
-                .iter_mut()
-                .map(|rescorer| &mut rescorer.query))
-            .chain(groups.map(|group| &mut group.query))
-            .for_each(|query| convert_clauses(schema, query, true));
-        }
-    }
-}
-
-fn remove_fuzzy_keyword_scores(schema: &Schema, query: &mut Query) {
-    match query {
-        Query::Fuzzy(fuzzy) if schema.get_field(fuzzy.field_id).is_attribute() => {
-            *query = Query::ConstantScore {
-                filter: std::mem::replace(query, Query::MatchNone).into(),
-                score: 1.0,
+        self.request.visit_clauses_mut(&mut |clause| {
+            let replacement = match version >= ClusterVersion::V5 {
+                true => convert_leaf(schema, clause),
+                false => convert_for_version_4(schema, clause, version),
+            };
+            if let Some(replacement) = replacement {
+                *clause = replacement;
             }
-        }
-        _ => {
-            (query.list_children_mut()).for_each(|child| remove_fuzzy_keyword_scores(schema, child))
-        }
-    }
-}
-
-fn convert_clauses(schema: &Schema, query: &mut Query, is_scored: bool) {
-    let convert_child = |child: &mut Query| convert_clauses(schema, child, is_scored);
-    match query {
-        Query::Bool(BoolQuery {
-            must,
-            should,
-            filter,
-            must_not,
-            ..
-        }) => {
-            must.iter_mut().chain(should).for_each(convert_child);
-            (filter.iter_mut().chain(must_not))
-                .for_each(|child| convert_clauses(schema, child, false));
-        }
-        Query::FunctionScore(function_score) => convert_child(&mut function_score.query),
-        Query::MinScore { query, .. } => convert_clauses(schema, query, true),
-        Query::DisjunctionMax { .. } | Query::Boost { .. } | Query::ScriptScore { .. } => {
-            query.list_children_mut().for_each(convert_child)
-        }
-        _ if is_scored && let Some(term) = convert_leaf(schema, query) => *query = term,
-        _ => {}
+        });
     }
 }
 

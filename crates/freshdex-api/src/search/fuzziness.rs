@@ -7,7 +7,7 @@ use freshdex_core::{FieldId, Result};
 use super::query::Options;
 use crate::limits::MAX_CLAUSE_COUNT;
 
-const DEFAULT_MAX_EXPANSIONS: u32 = 50;
+pub(super) const DEFAULT_MAX_EXPANSIONS: u32 = 50;
 const NO_EDITS: [usize; 2] = [usize::MAX; 2];
 
 #[derive(Clone, Copy)]

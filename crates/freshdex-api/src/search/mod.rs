@@ -31,16 +31,19 @@ mod script;
 mod script_fields;
 mod scroll;
 mod sort;
+pub(crate) mod source_values;
 mod suggest;
 mod terms_set;
 mod text_query;
 mod token_graph;
 mod vector_query;
+mod version_4_queries;
 pub(crate) mod year_numbers;
 
 pub use common_cursor::IndexSet;
 pub use fields::{FieldOptions, filter_source};
 pub use merge::{IndexResult, MergedResults, check_mergeable};
+pub(crate) use operand::is_negative_zero;
 pub use pipeline::parse_pipeline;
 pub use request::{
     Search, apply_source_option, parse_count_body, parse_optional_object, parse_search,

@@ -122,6 +122,8 @@ impl<'a> OperandParser<'a> {
             "is out of range for its type"
         } else if is_negative_year() {
             "may be a year or milliseconds; use [format] [epoch_millis], or a whole date"
+        } else if is_negative_zero(field, value) {
+            "is -0.0, and so below 0 in OpenSearch"
         } else {
             return None;
         };
@@ -164,6 +166,17 @@ impl<'a> OperandParser<'a> {
             },
         })
     }
+}
+
+/// Returns whether OpenSearch indexes `value` as `-0.0` in `field`. Its JSON parser reads `-0` as an integer.
+pub(crate) fn is_negative_zero(field: &Field, value: &JsonValue<'_>) -> bool {
+    let text = value.get_scalar_text().unwrap_or_default();
+    text.trim_ascii_start().starts_with('-')
+        && *value != JsonValue::Number("-0")
+        && matches!(
+            coerce_text(field, text.into()),
+            Ok(Some(FieldValue::Float(0.0)))
+        )
 }
 
 /// Returns an operand below or above every value of a `float`, `double` or `scaled_float`.

@@ -257,10 +257,22 @@ impl<'a> QueryParser<'a> {
     pub fn parse_query(&mut self, query: &JsonValue<'_>) -> Result<Query> {
         self.count_clauses(1)?;
         let (query_type, body) = expect_single_member(query, "query")?;
-        match split_name(query_type, body) {
+        let query = match split_name(query_type, body) {
             Some((name, body)) => self.parse_named_query(&name, query_type, &body),
             None => self.parse_query_body(query_type, body),
+        }?;
+        // OpenSearch then needs no score, and drops the boost before it applies the minimum.
+        if self.selects_changed_rows()
+            && query_type != "constant_score"
+            && (body.find_member("boost")).is_some_and(|boost| parse_boost(boost) != Ok(1.0))
+            && query.contains_clause(|clause| matches!(clause, Query::MinScore { .. }))
+        {
+            return Err(create_unsupported_error(
+                "boost",
+                "a change by query with [min_score]",
+            ));
         }
+        Ok(query)
     }
 
     pub fn parse_query_body(&mut self, query_type: &str, body: &JsonValue<'_>) -> Result<Query> {

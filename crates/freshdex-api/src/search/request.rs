@@ -158,7 +158,8 @@ pub fn parse_search(
         .transpose()?;
     queries.apply_scope(&mut search.request.query, is_hybrid, index_boost)?;
     search.add_parser_results(queries);
-    let has_only_suggesters = !phases.suggesters.is_empty()
+    let has_only_suggesters = (body.find_member("suggest"))
+        .is_some_and(|value| *value != JsonValue::Null)
         && body.find_member("query").is_none()
         && search.request.aggregations.is_empty();
     search.request.phases = (phases != SearchPhases::default()).then(|| Box::new(phases));

@@ -312,6 +312,7 @@ impl<'a> QueryParser<'a> {
         let mut queries = Vec::with_capacity(factors_by_name.len());
         let mut has_searched_field = false;
         let mut groups = Vec::<FieldGroup>::new();
+        let mut boolean_fields = Vec::new();
         for &(name, factor) in factors_by_name {
             self.count_clauses(1)?;
             if is_cross_fields
@@ -332,8 +333,24 @@ impl<'a> QueryParser<'a> {
             }
             let query = self.create_match_query(name, match_options)?;
             has_searched_field |= query.is_some();
+            if let Some(Query::Terms { field_id, .. }) = query
+                && let field = self.schema.get_field(field_id)
+                && is_cross_fields
+                && field.kind == FieldKind::Boolean
+                && field.is_indexed
+            {
+                boolean_fields.push((field_id, factor));
+                continue;
+            }
             let query = query.filter(|query| !matches!(query, Query::MatchNone));
             queries.extend(query.map(|query| apply_boost(query, factor)));
+        }
+        if !boolean_fields.is_empty() {
+            queries.push(Query::CrossFields {
+                fields: boolean_fields,
+                token: match_options.text.expect_text("query")?.to_owned(),
+                tie_breaker,
+            });
         }
         for FieldGroup { analyzer, fields } in groups {
             // The synonyms of a single field score as one term.
@@ -447,11 +464,15 @@ impl<'a> QueryParser<'a> {
             Err(_) if options.is_lenient => Ok(None),
             query => query.map(Some),
         };
-        if name == "_id" {
+        if matches!(name, "_id" | "_index") {
             return apply_leniency(match (options.kind, options.fuzziness.is_enabled()) {
-                (MatchKind::PhrasePrefix, _) | (_, true) => Err(Error::invalid_request(
-                    "[_id] supports neither [fuzziness] nor a phrase prefix",
-                )),
+                (MatchKind::PhrasePrefix, _) | (_, true) => Err(Error::invalid_request(format!(
+                    "[{name}] supports neither [fuzziness] nor a phrase prefix"
+                ))),
+                (MatchKind::BoolPrefix, _) if name == "_index" => {
+                    let prefix = options.text.expect_text("query")?;
+                    self.create_index_query(&[JsonValue::String(format!("{prefix}*").into())])
+                }
                 _ => self.create_term_query(name, options.text),
             });
         }

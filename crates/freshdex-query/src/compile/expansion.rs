@@ -7,7 +7,7 @@ use freshdex_core::query::{FuzzyQuery, MultiPhraseQuery};
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result};
-use freshdex_text::TermPattern;
+use freshdex_text::{Bm25, TermPattern};
 
 use super::{CompiledQuery, Compiler};
 use crate::filter::attribute::{Attribute, AttributeFilter};
@@ -33,6 +33,23 @@ pub(super) fn compile_text_range(
     }
     TermPattern::compile_range(convert_bound(lower)?, convert_bound(upper)?)
         .map_err(|problem| Error::invalid_request(format!("a range {problem}")))
+}
+
+/// Takes the document frequency of a token in each field, in descending order. Every field gets the highest one, plus one
+/// for each higher frequency, so that the token's usual field wins. As in OpenSearch, none exceeds the number of tokens
+/// in the smallest field.
+pub(super) fn blend_counts(fields: impl Iterator<Item = (u64, Bm25)> + Clone) -> Vec<u64> {
+    let token_counts = fields.clone().map(|(_, bm25)| bm25.get_token_count());
+    let max_count = token_counts.min().unwrap_or(0);
+    let mut previous = None;
+    let blend_count = |(count, bm25): (u64, Bm25)| {
+        let blended_count = previous.map_or(count, |(previous_count, blended_count)| {
+            blended_count + u64::from(count < previous_count)
+        });
+        previous = Some((count, blended_count));
+        bm25.get_document_count().min(blended_count).min(max_count)
+    };
+    fields.map(blend_count).collect()
 }
 
 impl<'a> Compiler<'a> {
@@ -131,14 +148,16 @@ impl<'a> Compiler<'a> {
         if query.prefix_expansions.is_some() {
             self = self.with_complete_statistics();
         }
+        if let Some(prefixes) = query.find_unlimited_prefixes() {
+            return self.compile_indexed_prefix(query, prefixes);
+        }
         let positions = self.expand_phrase_prefix(query)?;
         self.compile_text(query.field_id, |searcher| match &positions[..] {
             [(_, tokens)] => searcher.prepare_match(tokens, 1),
-            _ => searcher.prepare_multi_phrase(&positions, query.slop),
+            _ => searcher.prepare_multi_phrase(&positions, query.slop, None),
         })
     }
 
-    /// Every field gets the highest document frequency, plus one for each higher frequency, so that the token's usual field wins.
     pub(super) fn compile_cross_fields(
         self,
         fields: &[(FieldId, f32)],
@@ -166,13 +185,11 @@ impl<'a> Compiler<'a> {
         counts.retain(|&(count, ..)| count > 0);
         counts.sort_by_key(|&(count, ..)| Reverse(count));
         let mut scorers = Vec::with_capacity(counts.len());
-        for (rank, equal_counts) in (0..).zip(counts.chunk_by(|left, right| left.0 == right.0)) {
-            for &(count, bm25, boost, ref clause) in equal_counts {
-                let blended_count = bm25.get_document_count().min(counts[0].0 + rank);
-                let factor =
-                    boost * bm25.compute_weight(blended_count) / bm25.compute_weight(count);
-                scorers.push(Scorer::Text(clause.clone()).apply_boost(factor));
-            }
+        let blended_counts = blend_counts(counts.iter().map(|field| (field.0, field.1)));
+        for (&(count, bm25, boost, ref clause), blended_count) in counts.iter().zip(blended_counts)
+        {
+            let factor = boost * bm25.compute_weight(blended_count) / bm25.compute_weight(count);
+            scorers.push(Scorer::Text(clause.clone()).apply_boost(factor));
         }
         let filters = counts.into_iter().map(|(.., clause)| Filter::Text(clause));
         Ok(CompiledQuery {

@@ -1,7 +1,6 @@
 //! A fuzzy match of a keyword. As in Lucene, each similar keyword has the BM25 score of the commonest, times its similarity.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use freshdex_core::query::{BoolQuery, FuzzyQuery, Query};
 use freshdex_core::scoring::TokenStatistics;
@@ -9,39 +8,26 @@ use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result};
 use freshdex_text::{Bm25, FieldStatistics, FuzzyMatcher};
 
+use super::value_statistics::ValueCounter;
 use super::{CompiledQuery, Compiler};
 use crate::context::SearchContext;
-use crate::filter::access::AccessPlan;
 use crate::filter::attribute::{Attribute, AttributeFilter};
 use crate::filter::text::ScoreUsage;
 use crate::filter::{Filter, get_field};
 
-/// Returns the statistics of the field of `query`, with the frequencies of the keywords that it stands for.
+/// Returns the statistics of the field of `query` in the rows or in the children of `object_id`, with the frequencies of
+/// the keywords that it stands for.
 pub(crate) fn collect_keyword_statistics(
     context: SearchContext<'_>,
     query: &FuzzyQuery,
+    object_id: Option<FieldId>,
 ) -> Result<TokenStatistics> {
-    let attribute = Attribute::open_nested(context.snapshot, query.field_id)?;
+    let counter = ValueCounter::open(context, query.field_id, object_id)?;
     let similar = find_similar_keywords(context, query)?;
-    let mut statistics = TokenStatistics {
-        document_frequencies: count_expansions(context, query, similar)?,
-        ..TokenStatistics::default()
-    };
-    let filter = Filter::from_attribute(context, AttributeFilter::from_exists(attribute));
-    let plan = AccessPlan::new(context, &filter);
-    if attribute.column.may_have_multiple_cells() {
-        let rows = plan.collect_matches()?;
-        statistics.document_count = rows.get_row_count() as u64;
-        rows.visit_cell_batches(attribute.column, context.budget, |row_ids, cells| {
-            (attribute.column).visit_values(row_ids, cells, |_, ids| {
-                statistics.token_count += ids.len() as u64
-            });
-        })?;
-    } else {
-        statistics.document_count = plan.count_matches_up_to(u64::MAX)?.unwrap_or_default();
-        statistics.token_count = statistics.document_count;
-    }
-    Ok(statistics)
+    Ok(TokenStatistics {
+        document_frequencies: count_expansions(counter, query, similar)?,
+        ..counter.count_totals()?
+    })
 }
 
 /// The dictionary also has the keywords of replaced and deleted rows.
@@ -55,23 +41,13 @@ fn find_similar_keywords<'a>(
     AttributeFilter::from_keywords(attribute, &[matcher.get_prefix()], is_match, context.budget)
 }
 
-/// Returns the number of live rows with each of the first `max_expansions` keywords of `similar` that have one.
+/// Returns the number of live rows or children with each of the first `max_expansions` keywords of `similar` that have one.
 fn count_expansions<'a>(
-    context: SearchContext<'a>,
+    counter: ValueCounter<'a>,
     query: &FuzzyQuery,
     similar: AttributeFilter<'a>,
 ) -> Result<BTreeMap<String, u64>> {
-    let attribute = Attribute::open_nested(context.snapshot, query.field_id)?;
-    let similar = Rc::new(similar);
-    let mut counts = BTreeMap::<_, u64>::new();
-    let rows = AccessPlan::new(context, &Filter::Attribute(similar.clone())).collect_matches()?;
-    rows.visit_cell_batches(attribute.column, context.budget, |row_ids, cells| {
-        attribute.column.visit_values(row_ids, cells, |_, ids| {
-            for &id in ids.iter().filter(|&&id| similar.matches_value(id)) {
-                *counts.entry(id).or_default() += 1;
-            }
-        });
-    })?;
+    let (attribute, counts) = (counter.attribute, counter.count_frequencies(similar)?);
     let name_count = |(id, count)| Some((attribute.get_keyword(id)?.to_owned(), count));
     let counts = BTreeMap::from_iter(counts.into_iter().filter_map(name_count));
     let expansions = select_expansions(query, &counts).into_iter();
@@ -113,7 +89,8 @@ impl<'a> Compiler<'a> {
                 similar,
             )));
         }
-        let counts = count_expansions(self.context, query, similar)?;
+        let counter = ValueCounter::open(self.context, query.field_id, None)?;
+        let counts = count_expansions(counter, query, similar)?;
         self.compile_query(&create_terms_query(query.field_id, counts.keys()))
     }
 
@@ -124,9 +101,12 @@ impl<'a> Compiler<'a> {
         if self.score_usage == ScoreUsage::None || !field.is_attribute() || !field.is_indexed {
             return Ok(None);
         }
+        if !self.can_see_field(field_id) {
+            return Ok(Some(Query::MatchNone));
+        }
         let statistics = match self.with_complete_statistics().find_statistics(field_id)? {
             Some(statistics) => statistics,
-            None => &collect_keyword_statistics(self.context, query)?,
+            None => &collect_keyword_statistics(self.context, query, self.object_id)?,
         };
         let counts = &statistics.document_frequencies;
         let expansions = select_expansions(query, counts);

@@ -6,7 +6,9 @@
 mod boolean_term;
 mod expansion;
 mod fuzzy_keyword;
+mod indexed_prefix;
 mod nested;
+mod value_statistics;
 
 use std::ops::Bound;
 use std::rc::Rc;
@@ -27,6 +29,7 @@ use smallvec::{SmallVec, smallvec};
 
 pub(crate) use self::boolean_term::collect_boolean_statistics;
 pub(crate) use self::fuzzy_keyword::collect_keyword_statistics;
+pub(crate) use self::indexed_prefix::create_prefix_token;
 use crate::context::SearchContext;
 use crate::filter::area::{AreaFilter, COVER_NANOS};
 use crate::filter::attribute::{Attribute, AttributeFilter};
@@ -207,12 +210,10 @@ impl<'a> Compiler<'a> {
                 };
                 CompiledQuery::from_filter(filter)
             }
-            Query::Match {
-                field_id, tokens, ..
-            } if let ([token], FieldKind::Boolean) =
-                (&tokens[..], get_field(snapshot, *field_id)?.kind) =>
+            Query::Match { .. } | Query::CrossFields { .. }
+                if let Some(rewritten) = self.rewrite_boolean_term(query)? =>
             {
-                self.compile_boolean_term(*field_id, token)?
+                self.compile_query(&rewritten)?
             }
             Query::Match {
                 field_id,
@@ -528,8 +529,9 @@ impl<'a> Compiler<'a> {
         Ok((index, searcher.with_parameters(similarity.k1, similarity.b)))
     }
 
-    /// Returns the statistics of all shards, if the search has them.
+    /// Returns the statistics of all shards for the rows or the children of `object_id`, if the search has them.
     fn find_statistics(self, field_id: FieldId) -> Result<Option<&'a TokenStatistics>> {
+        let field_id = self.object_id.map_or(field_id, |_| get_values_id(field_id));
         let field = match self.statistics {
             ScoringStatistics::Shard => return Ok(None),
             ScoringStatistics::Index => None,
@@ -550,8 +552,7 @@ impl<'a> Compiler<'a> {
         if self.score_usage == ScoreUsage::None {
             return Ok((index, searcher));
         }
-        let statistics_id = self.object_id.map_or(field_id, |_| get_values_id(field_id));
-        Ok(match self.find_statistics(statistics_id)? {
+        Ok(match self.find_statistics(field_id)? {
             Some(statistics) => (index, searcher.with_statistics(statistics)),
             None => (index, searcher),
         })

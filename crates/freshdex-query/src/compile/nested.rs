@@ -239,6 +239,9 @@ impl<'a> Compiler<'a> {
                     ..inner
                 }
             }
+            _ if let Some(rewritten) = self.rewrite_boolean_term(query)? => {
+                self.compile_child_query(object_id, &rewritten)?
+            }
             Query::CrossFields { .. } | Query::CrossFieldSynonyms { .. } => {
                 return Err(create_unsupported_error("type: cross_fields", "nested"));
             }
@@ -325,14 +328,27 @@ impl<'a> Compiler<'a> {
             minimum_match_count: 1,
         };
         let prepare_phrase = |query: &MultiPhraseQuery| -> Result<_> {
+            let ends_with_one_term = query.find_unlimited_prefixes().is_some();
             Ok(match &self.expand_phrase_prefix(query)?[..] {
+                positions @ [_] if ends_with_one_term => (
+                    positions.to_vec(),
+                    SpanScoring::Terms {
+                        minimum_match_count: 1,
+                    },
+                ),
                 [(_, tokens)] => (
                     list_terms(tokens),
                     SpanScoring::Terms {
                         minimum_match_count: 1,
                     },
                 ),
-                positions => (positions.to_vec(), SpanScoring::Phrase { slop: query.slop }),
+                positions => (
+                    positions.to_vec(),
+                    SpanScoring::Phrase {
+                        slop: query.slop,
+                        ends_with_one_term,
+                    },
+                ),
             })
         };
         let (elements, scoring) = match query {
@@ -347,9 +363,13 @@ impl<'a> Compiler<'a> {
                 },
             ),
             Query::Synonym { tokens, .. } => (vec![(0, tokens.clone())], any_term),
-            Query::Phrase { tokens, .. } => {
-                (list_positions(tokens), SpanScoring::Phrase { slop: 0 })
-            }
+            Query::Phrase { tokens, .. } => (
+                list_positions(tokens),
+                SpanScoring::Phrase {
+                    slop: 0,
+                    ends_with_one_term: false,
+                },
+            ),
             Query::PhrasePrefix {
                 tokens,
                 max_expansions,

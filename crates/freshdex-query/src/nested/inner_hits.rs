@@ -158,7 +158,7 @@ impl<'a> ChildRanker<'a> {
             }
             for ((values, mut cells), &score) in sort_values.iter_mut().zip(cells).zip(&scores) {
                 values.push(match field {
-                    Some(field) => compute_sort_value(key, &field.attribute, &mut cells),
+                    Some(field) => compute_sort_value(key, &field.attribute, &mut cells, budget),
                     None => Some(Scalar::Float(score.into())),
                 });
             }

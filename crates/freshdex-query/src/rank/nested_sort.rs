@@ -8,16 +8,19 @@ use super::Ranker;
 use super::competitive::CompetitiveRange;
 use super::ranker::{SortCell, SortSource};
 use super::sort_value::{reduce_values, ties_with_missing};
+use crate::Budget;
 use crate::filter::attribute::Attribute;
 
 fn compute_sort_cell<'a>(
     key: &SortKey,
     attribute: &Attribute<'a>,
     values: &mut [i64],
+    budget: &Budget<'_>,
 ) -> Option<SortCell<'a>> {
     values.first()?;
     values.sort_unstable();
-    reduce_values(key, attribute, values).filter(|&cell| !ties_with_missing(key, attribute, cell))
+    reduce_values(key, attribute, values, budget)
+        .filter(|&cell| !ties_with_missing(key, attribute, cell))
 }
 
 /// Returns the value by which a child with `values` sorts.
@@ -25,8 +28,9 @@ pub(crate) fn compute_sort_value(
     key: &SortKey,
     attribute: &Attribute<'_>,
     values: &mut [i64],
+    budget: &Budget<'_>,
 ) -> SortValue {
-    Some(match compute_sort_cell(key, attribute, values)? {
+    Some(match compute_sort_cell(key, attribute, values, budget)? {
         SortCell::String(keyword) => Scalar::String(keyword.to_owned()),
         SortCell::Number(cell) => Attribute {
             kind: key.get_value_kind(attribute.kind),
@@ -77,6 +81,7 @@ impl<'a> Ranker<'a> {
                     &self.sort_keys[key_index],
                     &selection.field.attribute,
                     values,
+                    self.context.budget,
                 ),
             )
         });

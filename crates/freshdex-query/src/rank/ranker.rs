@@ -477,9 +477,12 @@ impl<'a> Ranker<'a> {
                 read_distance(&self.sort_keys[key_index], attribute, row_id).map(SortCell::Number)
             }
             SortSource::Script { .. } => self.read_script_cell(key_index, row_id, score),
-            SortSource::Attribute(attribute) | SortSource::Derived(attribute) => {
-                read_sort_cell(&self.sort_keys[key_index], attribute, row_id)
-            }
+            SortSource::Attribute(attribute) | SortSource::Derived(attribute) => read_sort_cell(
+                &self.sort_keys[key_index],
+                attribute,
+                row_id,
+                self.context.budget,
+            ),
         }
     }
 

@@ -9,6 +9,7 @@ use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL, encode_float};
 
 use super::ranker::{SortCell, SortCells, SortSource};
 use super::script_sort::encode_script_number;
+use crate::Budget;
 use crate::filter::attribute::Attribute;
 
 /// Returns whether a sort value can differ from each of its row's values, so that no index or cell test applies to it.
@@ -23,24 +24,29 @@ pub(super) fn read_sort_cell<'a>(
     key: &SortKey,
     attribute: &Attribute<'a>,
     row_id: RowId,
+    budget: &Budget<'_>,
 ) -> Option<SortCell<'a>> {
     let cell = match attribute.column.get_cell(row_id) {
         MISSING_CELL => None,
-        MULTIPLE_CELL => reduce_values(key, attribute, &attribute.column.get_values(row_id)),
+        MULTIPLE_CELL => {
+            reduce_values(key, attribute, &attribute.column.get_values(row_id), budget)
+        }
         value if attribute.dictionary.is_some() => {
             attribute.get_keyword(value).map(SortCell::String)
         }
-        value if key.mode.is_some() => reduce_values(key, attribute, &[value]),
+        value if key.mode.is_some() => reduce_values(key, attribute, &[value], budget),
         value => Some(SortCell::Number(value)),
     };
     cell.filter(|&cell| !ties_with_missing(key, attribute, cell))
 }
 
-/// Numbers are stored in ascending order, and keywords in the order of their ids.
+/// Numbers are stored in ascending order, and keywords in the order of their ids. A sum of integers beyond 64 bits
+/// fails the search.
 pub(super) fn reduce_values<'a>(
     key: &SortKey,
     attribute: &Attribute<'a>,
     values: &[i64],
+    budget: &Budget<'_>,
 ) -> Option<SortCell<'a>> {
     if attribute.dictionary.is_some() {
         let keywords = values.iter().filter_map(|&id| attribute.get_keyword(id));
@@ -59,7 +65,7 @@ pub(super) fn reduce_values<'a>(
             .sum::<f64>()
             / divisor as f64
     };
-    // Halves are rounded up, and a sum beyond the field's type becomes its extreme.
+    // Halves are rounded up.
     let compute_integer = |highest: i64| {
         let sum: i128 = terms.iter().copied().map(i128::from).sum();
         let quotient = if divisor == 1 {
@@ -67,6 +73,13 @@ pub(super) fn reduce_values<'a>(
         } else {
             (2 * sum + divisor as i128).div_euclid(2 * divisor as i128)
         };
+        if i64::try_from(quotient).is_err() {
+            budget.fail_search(|| {
+                Error::invalid_request(format!(
+                    "the [sort] with [mode] [sum] has a sum of {quotient}, which exceeds 64 bits; use [avg], or a [_script] sort"
+                ))
+            });
+        }
         quotient.clamp((-highest - 1).into(), highest.into()) as i64
     };
     Some(SortCell::Number(match key.get_value_kind(attribute.kind) {

@@ -45,10 +45,12 @@ pub(super) type Occurrence = u64;
 
 impl<'a> TextSearcher<'a> {
     /// Matches entries that have one token of each element of `positions`, at most `slop` moves from its relative position.
+    /// With `last_document_count`, the tokens of the last element score as one term that so many entries have.
     pub fn prepare_multi_phrase(
         self,
         positions: &[(u32, Vec<String>)],
         slop: u32,
+        last_document_count: Option<u64>,
     ) -> Result<TextQuery<'a>> {
         let usage = ListUsage {
             needs_positions: true,
@@ -64,15 +66,18 @@ impl<'a> TextSearcher<'a> {
             posting_count: 0,
             is_repeated: false,
         }));
-        let mut weight = 0.0;
+        let mut weight =
+            last_document_count.map_or(0.0, |count| self.bm25.compute_weight(count).into());
         for term in &terms {
             for &slot_index in &term.positions {
                 let slot = &mut slots[slot_index as usize];
                 slot.first_lists.push(term.first_list);
                 slot.posting_count += term.posting_count;
                 slot.is_repeated |= term.positions.len() > 1;
+                let is_counted =
+                    last_document_count.is_some() && slot_index as usize + 1 == positions.len();
                 // As in Lucene, an alternative that no entry has adds nothing.
-                if term.weight != self.bm25.compute_weight(0) {
+                if !is_counted && term.weight != self.bm25.compute_weight(0) {
                     weight += f64::from(term.weight);
                 }
             }

@@ -24,15 +24,13 @@ const MAX_UNSCORED_TERM_COUNT: usize = 16;
 /// How the elements of a query combine. Each is a relative position with its alternative tokens.
 pub enum SpanScoring {
     /// The alternatives of an element score as one term, and the elements add up.
-    Terms {
-        minimum_match_count: u32,
-    },
+    Terms { minimum_match_count: u32 },
     /// Like `Terms`, but every element has the weight of the commonest token, times its own factor.
-    Blended {
-        factors: Vec<f32>,
-    },
+    Blended { factors: Vec<f32> },
     Phrase {
         slop: u32,
+        /// Whether the last element has the weight of its commonest token, and not the sum of all.
+        ends_with_one_term: bool,
     },
 }
 
@@ -229,6 +227,12 @@ impl<'a> SpanQuery<'a> {
             self.weights[index] = match &self.scoring {
                 SpanScoring::Terms { .. } => bm25.compute_weight(counts.max().unwrap_or(0)),
                 SpanScoring::Blended { factors } => bm25.compute_weight(max_count) * factors[index],
+                SpanScoring::Phrase {
+                    ends_with_one_term: true,
+                    ..
+                } if index + 1 == self.slots.len() => {
+                    bm25.compute_weight(counts.max().unwrap_or(0))
+                }
                 SpanScoring::Phrase { .. } => counts
                     .filter(|&count| count > 0)
                     .map(|count| bm25.compute_weight(count))
@@ -346,7 +350,7 @@ impl<'a> SpanQuery<'a> {
             occurrences.norms = self.compute_group_norms(row_ids, child_starts, &groups);
         }
         match self.scoring {
-            SpanScoring::Phrase { slop } => self.score_phrases(occurrences, slop),
+            SpanScoring::Phrase { slop, .. } => self.score_phrases(occurrences, slop),
             _ => self.score_terms(&occurrences),
         }
     }

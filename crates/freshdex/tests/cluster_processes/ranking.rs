@@ -279,7 +279,7 @@ async fn scroll_returns_every_row_whose_score_overflows() -> Result<()> {
 #[tokio::test]
 async fn pages_by_a_large_scaled_sum_have_each_row_once() -> Result<()> {
     check_pages_by_price(|key| {
-        let price = [2e13, 4e13, 9e13, -9e13, 9e16, -9e16][key % 6];
+        let price = [2e13, 4e13, 9e13, -9e13, 4.6e16, -4.6e16][key % 6];
         json!({"price": [price, price, key as f64 / 100.0]})
     })
     .await

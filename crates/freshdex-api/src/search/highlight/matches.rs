@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
 
 use freshdex_core::query::{MultiPhraseQuery, Query};
+use freshdex_core::schema::options::DEFAULT_POSITION_GAP;
+use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::value::Scalar;
-use freshdex_core::{FieldId, Result};
+use freshdex_core::{FieldId, Result, Schema};
 use freshdex_text::{FuzzyMatcher, LocatedToken, TermPattern};
 
 /// The words that are compared with one clause between two checks of the deadline.
@@ -173,6 +175,59 @@ pub fn append_matches(
         ranges.extend(matched_words.map(|word| word.range.clone()));
     }
     Ok(())
+}
+
+/// Returns for each of the `values` of `field` the matches of the phrases that can span several values, or nothing if
+/// there is no such phrase.
+pub fn list_spanning_matches(
+    schema: &Schema,
+    field: &Field,
+    clauses: &[&Query],
+    values: &[&str],
+    check_budget: &dyn Fn() -> Result<()>,
+) -> Result<Vec<Vec<Range<usize>>>> {
+    let gap = field
+        .get_options()
+        .position_gap
+        .unwrap_or(DEFAULT_POSITION_GAP);
+    let phrases = Vec::from_iter(clauses.iter().filter(|clause| match clause {
+        Query::MultiPhrase(query) => query.slop >= gap,
+        Query::Phrase { .. } | Query::PhrasePrefix { .. } => gap == 0,
+        _ => false,
+    }));
+    if phrases.is_empty() || values.len() < 2 || !matches!(field.kind, FieldKind::Text { .. }) {
+        return Ok(Vec::new());
+    }
+    // The values form one text, with a byte between each two.
+    let (mut words, mut offsets) = (Vec::new(), Vec::new());
+    let (mut first_position, mut offset) = (0u32, 0);
+    for value in values {
+        check_budget()?;
+        let tokens = schema.get_index_analyzer(field)?.list_tokens(value)?;
+        let position_count = tokens.last().map_or(0, |word| word.position + 1);
+        words.extend(tokens.into_iter().map(|word| LocatedToken {
+            position: first_position.saturating_add(word.position),
+            range: offset + word.range.start..offset + word.range.end,
+            ..word
+        }));
+        offsets.push(offset);
+        offset += value.len() + 1;
+        first_position = first_position
+            .saturating_add(position_count)
+            .saturating_add(gap);
+    }
+    let mut ranges = Vec::new();
+    for phrase in phrases {
+        append_matches(phrase, &BTreeMap::new(), &words, &mut ranges, check_budget)?;
+        ranges.sort_unstable_by_key(|range| (range.start, range.end));
+        ranges.dedup();
+    }
+    let mut matches = vec![Vec::new(); values.len()];
+    for range in ranges {
+        let index = offsets.partition_point(|&offset| offset <= range.start) - 1;
+        matches[index].push(range.start - offsets[index]..range.end - offsets[index]);
+    }
+    Ok(matches)
 }
 
 /// A word implies a start of the phrase. It matches if that lies in a window of `slop` positions with one of every slot.

@@ -15,7 +15,10 @@ use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result, Schema};
 use freshdex_text::{LocatedToken, TermPattern, split_fragments};
 
-use self::matches::{append_clauses, append_matches, compile_patterns, get_string, searches_field};
+use self::matches::{
+    append_clauses, append_matches, compile_patterns, get_string, list_spanning_matches,
+    searches_field,
+};
 use super::query::Options;
 use crate::limits::{MAX_HIGHLIGHTED_BYTES, MAX_NAME_BYTES, MAX_PATTERN_COUNT, check_limit};
 use crate::response::JsonBuffer;
@@ -262,14 +265,17 @@ fn select_fragments<'a>(
     values: &'a [Scalar],
 ) -> Result<Vec<Fragment<'a>>> {
     let mut fragments = Vec::new();
-    let mut size_bytes = 0;
-    for (value_index, value) in values.iter().filter_map(get_string).enumerate() {
-        size_bytes += value.len();
-        check_limit(
-            "bytes in a highlighted field",
-            size_bytes,
-            MAX_HIGHLIGHTED_BYTES,
-        )?;
+    let texts = Vec::from_iter(values.iter().filter_map(get_string));
+    check_limit(
+        "bytes in a highlighted field",
+        texts.iter().map(|text| text.len()).sum(),
+        MAX_HIGHLIGHTED_BYTES,
+    )?;
+    let mut spanning_matches = match style.is_plain {
+        true => Vec::new(),
+        false => list_spanning_matches(schema, field, clauses, &texts, &|| output.check_budget())?,
+    };
+    for (value_index, value) in texts.into_iter().enumerate() {
         let whole_range = 0..value.len();
         let words = match field.kind {
             FieldKind::Text { .. } => schema.get_index_analyzer(field)?.list_tokens(value)?,
@@ -279,7 +285,8 @@ fn select_fragments<'a>(
                 range: whole_range.clone(),
             }],
         };
-        let mut matches = Vec::new();
+        let mut matches =
+            (spanning_matches.get_mut(value_index)).map_or_else(Vec::new, std::mem::take);
         for clause in clauses {
             append_matches(clause, patterns, &words, &mut matches, &|| {
                 output.check_budget()

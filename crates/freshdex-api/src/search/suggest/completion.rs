@@ -137,11 +137,21 @@ impl QueryParser<'_> {
                     path_field_id: path_field.map(|(field_id, _)| field_id),
                     value: value.expect_text(name)?.to_owned(),
                     is_prefix: options.take_flag("prefix")? == Some(true),
-                    boost: options.take_boost()?,
+                    boost: truncate_boost(options.take_boost()?)?,
                 });
                 options.check_all_taken()?;
             }
         }
         Ok(conditions)
+    }
+}
+
+/// As in OpenSearch, the boost of a context is a positive integer, and a fraction is truncated.
+fn truncate_boost(boost: f32) -> Result<f32> {
+    match boost.trunc() {
+        0.0 => Err(freshdex_core::Error::invalid_request(format!(
+            "[boost] of a context must be at least 1, found [{boost}]"
+        ))),
+        integer => Ok(integer),
     }
 }

@@ -1,6 +1,6 @@
-"""A `min_score` within a filter selects other rows than in OpenSearch 3.5."""
+"""A `min_score` within a filter selects the same rows as in OpenSearch 3.5."""
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_test_case import SharedNodeTestCase, list_ids
 from servers import Json
 
@@ -18,10 +18,8 @@ class BooleanScoreTest(SharedNodeTestCase):
     def test_min_score_in_a_bool_filter_uses_the_score_of_a_boolean(self) -> None:
         self.check_matches({"query": {"bool": {"filter": MIN_SCORE_QUERY}}})
 
-    @expect_failure
     def test_min_score_in_constant_score_uses_the_score_of_a_boolean(self) -> None:
         self.check_matches({"query": {"constant_score": {"filter": MIN_SCORE_QUERY}}})
 
-    @expect_failure
     def test_min_score_in_post_filter_uses_the_score_of_a_boolean(self) -> None:
         self.check_matches({"post_filter": MIN_SCORE_QUERY})

@@ -1,6 +1,6 @@
 """The ranking of a phrase prefix in a field with `index_prefixes`."""
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_test_case import SharedNodeTestCase, list_ids
 from servers import Json
 
@@ -15,6 +15,16 @@ class PrefixRankingTest(SharedNodeTestCase):
     def test_phrase_prefix_ranks_by_its_occurrences(self) -> None:
         self.check_ranking({"type": "text"})
 
-    @expect_failure
     def test_indexed_phrase_prefix_ranks_by_its_occurrences(self) -> None:
         self.check_ranking({"type": "text", "index_prefixes": {}})
+
+    def test_indexed_prefix_alone_ranks_by_its_occurrences(self) -> None:
+        titles = ["shoe", "shoe shirt shelf hat", "hat", "shoe hat shirt"]
+        self.create_index(
+            "shop", {"title": {"type": "text", "index_prefixes": {}}}, [{"title": text} for text in titles]
+        )
+        body = {"query": {"match_phrase_prefix": {"title": "sh"}}}
+        self.assertEqual(list_ids(self.require_success("POST", "/shop/_search", body)), ["1", "3", "0"])
+        self.require_success("POST", "/shop/_flush")
+        self.write_rows("shop", [{"title": "hat"}], first_id=3)
+        self.assertEqual(list_ids(self.require_success("POST", "/shop/_search", body)), ["1", "0"])
