@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest import mock
 from urllib.parse import urlsplit
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Connection, Json, Request, run_freshdex
 
 SEARCH_COUNT = 400
@@ -55,7 +55,6 @@ class ExpensiveRequestsTest(unittest.TestCase):
             connection.close()
         return latencies[0] / latencies[-1]
 
-    @expect_failure
     def test_get_overtakes_a_backlog_of_short_searches(self) -> None:
         self.send_request("PUT", "/shop", {"settings": {"number_of_shards": 1}})
         lines = [line for key in range(2000) for line in ({"index": {"_id": key}}, {"price": key})]

@@ -5,9 +5,10 @@
 //! While the thread sheds, each pass admits
 //! [`READ_TIME_PER_PASS`] of reads and answers the others with 429, which costs a small fraction of a search. So the
 //! thread stays busy, writes wait only briefly for it, and they cannot starve the reads either.
+//! Searches have an admission of their own, whose passes are the scheduler's rounds, so their backlog sheds no get.
 //! `journal/threads.md` has the measurements.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
@@ -39,6 +40,33 @@ pub struct ReadAdmission {
     mean_read_time: Duration,
     pass_read_count: u32,
     pass_read_limit: Duration,
+}
+
+/// The admissions of one thread.
+pub struct ThreadAdmission {
+    pub gets: RefCell<ReadAdmission>,
+    pub searches: RefCell<ReadAdmission>,
+    /// The duration of the finished passes of the current round.
+    round_time: Cell<Duration>,
+}
+
+impl ThreadAdmission {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            gets: ReadAdmission::new(now).into(),
+            searches: ReadAdmission::new(now).into(),
+            round_time: Cell::default(),
+        }
+    }
+
+    /// Records a pass of `duration` that has ended at `now`.
+    pub fn finish_pass(&self, now: Instant, duration: Duration, is_round_finished: bool) {
+        self.gets.borrow_mut().finish_pass(now, duration);
+        self.round_time.set(self.round_time.get() + duration);
+        if is_round_finished {
+            (self.searches.borrow_mut()).finish_pass(now, self.round_time.take());
+        }
+    }
 }
 
 #[derive(Default)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use freshdex_core::Error;
-use freshdex_flow::{Credit, CreditPool};
+use freshdex_flow::{Credit, CreditPool, inherit_account};
 use freshdex_runtime::{contain_panic, is_panic_contained};
 use http::StatusCode;
 use tokio::sync::Semaphore;
@@ -178,7 +178,7 @@ async fn run_on_worker<T: Send + 'static>(
             Ok(work())
         }
     };
-    let result = tokio::task::spawn_blocking(run_work).await;
+    let result = tokio::task::spawn_blocking(inherit_account(run_work)).await;
     result
         .unwrap_or_else(|error| Err(format!("worker thread failed: {error}")))
         .map_err(Error::internal)?

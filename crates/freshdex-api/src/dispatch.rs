@@ -1,16 +1,15 @@
 //! Takes one request through admission, its handler and the response options.
 
-use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Instant;
 
 use bytes::Bytes;
-use freshdex_flow::MemoryQuota;
+use freshdex_flow::{MemoryQuota, ReadAccount};
 use freshdex_runtime::ClientContext;
 use http::StatusCode;
 
 use crate::access::{Grant, check_role, create_forbidden_error, create_unauthorized_error};
-use crate::admission::{ReadAdmission, ReadPermit};
+use crate::admission::{ReadPermit, ThreadAdmission};
 use crate::body::discard_body;
 use crate::budget::{check_overdraft, force_reservation, reserve_response};
 use crate::endpoints::run_handler;
@@ -25,6 +24,7 @@ use crate::reformat::reformat_json;
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response};
 use crate::response_budget::estimate_tree_bytes;
 use crate::route::{Endpoint, resolve_route};
+use crate::scheduler::defer_search;
 use crate::state::Api;
 use crate::state::{ResponsePlan, build_response};
 
@@ -33,7 +33,7 @@ impl Api {
         &self,
         head: &RequestHead<'_>,
         connection: &mut Connection,
-        admission: &RefCell<ReadAdmission>,
+        admission: &ThreadAdmission,
     ) -> Response {
         let start_time = Instant::now();
         let mut trace = RequestTrace {
@@ -72,7 +72,7 @@ impl Api {
         &self,
         head: &RequestHead<'_>,
         connection: &mut Connection,
-        admission: &RefCell<ReadAdmission>,
+        admission: &ThreadAdmission,
         start_time: Instant,
         trace: &mut RequestTrace,
     ) -> Result<Response, ApiError> {
@@ -107,6 +107,14 @@ impl Api {
             self.max_bulk_bytes
         } else {
             MAX_SMALL_BODY_BYTES
+        };
+        let is_search = matches!(
+            endpoint,
+            Endpoint::Search | Endpoint::MultiSearch | Endpoint::Count
+        );
+        let admission = match is_search {
+            true => &admission.searches,
+            false => &admission.gets,
         };
         let read_permit = endpoint
             .is_read()
@@ -155,9 +163,12 @@ impl Api {
             pin!(indexes.run_request(run_handler(&mut request))),
         ) {
             (Some(permit), handler) => {
-                connection
-                    .run_watched(pin!(client.run_in_context(permit.run_read(handler))))
-                    .await?
+                let read = pin!(ReadAccount::default().track_future(handler));
+                let read = pin!(client.run_in_context(permit.run_read(read)));
+                match is_search {
+                    true => defer_search(pin!(connection.run_watched(read))).await?,
+                    false => connection.run_watched(read).await?,
+                }
             }
             (None, handler) => {
                 connection

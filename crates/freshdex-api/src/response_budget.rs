@@ -4,7 +4,7 @@ use std::sync::Weak;
 use std::time::Instant;
 
 use freshdex_core::{Error, ErrorKind, Result};
-use freshdex_flow::{AllocationMeter, MemoryQuota};
+use freshdex_flow::{MemoryQuota, check_read_memory};
 
 /// The limits of one `JsonBuffer`.
 pub struct ResponseBudget {
@@ -13,8 +13,6 @@ pub struct ResponseBudget {
     pub deadline: Instant,
     /// Has no strong reference once the request is cancelled.
     pub caller: Option<Weak<()>>,
-    /// Of the thread that writes the response.
-    pub meter: AllocationMeter,
 }
 
 impl ResponseBudget {
@@ -29,7 +27,7 @@ impl ResponseBudget {
     }
 
     pub fn check_limits(&self) -> Result<()> {
-        self.meter.check_heap(0)?;
+        check_read_memory()?;
         let is_cancelled = self.caller.as_ref().map(Weak::strong_count) == Some(0);
         if is_cancelled || Instant::now() >= self.deadline {
             return Err(create_deadline_error());

@@ -7,6 +7,9 @@
 //! The store makes many WAL segments durable at once, so acknowledgements come in bursts that take a thread 10 ms and
 //! more. They are therefore deferrable: a pass runs only a time slice of them, and new requests are read in between.
 //! Within that slice they precede the other tasks, also if they are woken during the pass.
+//!
+//! Searches run in *rounds*: each round polls those that were woken before it, and a pass runs only a time slice of a
+//! round. So gets and writes pass a backlog of searches, whose queue delay is the duration of a round.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -14,7 +17,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
@@ -23,10 +26,38 @@ use slab::Slab;
 
 /// Deferrable tasks get this much of a pass, or as much as the other tasks have used if that is more.
 const MIN_DEFERRED_TIME_SLICE: Duration = Duration::from_micros(300);
+/// The same for searches.
+const MIN_SEARCH_TIME_SLICE: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// Whether the task that is being polled waits in [`defer_completion`].
     static IS_DEFERRABLE: Cell<bool> = const { Cell::new(false) };
+    /// Whether it waits in [`defer_search`].
+    static IS_SEARCH: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Lets the tasks that are already woken run first.
+fn yield_task() -> impl Future<Output = ()> {
+    let mut has_yielded = false;
+    poll_fn(move |context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+}
+
+/// Runs all of `future` in the rounds of searches.
+pub async fn defer_search<F: Future>(mut future: Pin<&mut F>) -> F::Output {
+    IS_SEARCH.set(true);
+    yield_task().await;
+    poll_fn(|context| {
+        let poll = future.as_mut().poll(context);
+        IS_SEARCH.set(poll.is_pending());
+        poll
+    })
+    .await
 }
 
 /// Runs `future`. If it has to wait, its task continues in the time slice of the deferrable tasks.
@@ -79,6 +110,8 @@ struct Task<'a> {
     future: LocalBoxFuture<'a, ()>,
     state: Arc<TaskWaker>,
     waker: Waker,
+    /// As of the last completed poll.
+    is_search: bool,
 }
 
 #[derive(Default)]
@@ -87,6 +120,10 @@ pub struct Scheduler<'a> {
     queue: Arc<Mutex<ReadyQueue>>,
     /// Empty between passes; kept for its capacity.
     pass_indexes: Vec<usize>,
+    /// The woken searches, starting with the rest of the current round.
+    search_indexes: VecDeque<usize>,
+    /// The length of that rest.
+    round_search_count: usize,
 }
 
 impl<'a> Scheduler<'a> {
@@ -103,6 +140,7 @@ impl<'a> Scheduler<'a> {
                 future,
                 waker: state.clone().into(),
                 state,
+                is_search: false,
             })
             .waker
             .wake_by_ref();
@@ -112,6 +150,11 @@ impl<'a> Scheduler<'a> {
         self.tasks
             .iter()
             .for_each(|(_, task)| task.waker.wake_by_ref());
+    }
+
+    /// Returns whether the last pass has ended a round of searches.
+    pub fn is_round_finished(&self) -> bool {
+        self.round_search_count == 0
     }
 
     pub fn run_pass(&mut self, start_time: Instant) {
@@ -125,12 +168,17 @@ impl<'a> Scheduler<'a> {
         drop(queue);
         let mut used_time = Duration::ZERO;
         for task_index in self.pass_indexes.drain(..) {
+            if is_search(&self.tasks, task_index) {
+                self.search_indexes.push_back(task_index);
+                continue;
+            }
             if used_time < min_slice {
                 used_time +=
                     poll_deferrable_tasks(&mut self.tasks, &self.queue, min_slice - used_time);
             }
             poll_task(&mut self.tasks, task_index);
         }
+        used_time += self.run_searches(start_time, min_slice.saturating_sub(used_time));
         let slice = min_slice.max(start_time.elapsed().saturating_sub(used_time));
         poll_deferrable_tasks(
             &mut self.tasks,
@@ -139,14 +187,56 @@ impl<'a> Scheduler<'a> {
         );
     }
 
+    /// Runs the time slice of searches in the pass that began at `pass_start_time`. Deferrable tasks precede each search
+    /// for up to `deferred_slice` in all. Returns the time that those have taken.
+    fn run_searches(&mut self, pass_start_time: Instant, deferred_slice: Duration) -> Duration {
+        // A search that has arrived in this pass need not wait for the next one.
+        let mut queue = self.queue.lock();
+        let new_indexes =
+            (queue.task_indexes).extract_if(.., |index| is_search(&self.tasks, *index));
+        self.search_indexes.extend(new_indexes);
+        drop(queue);
+        if self.is_round_finished() {
+            self.round_search_count = self.search_indexes.len();
+        }
+        let (mut end_time, mut deferred_time) = (None, Duration::ZERO);
+        while !self.is_round_finished() {
+            let now = Instant::now();
+            if now
+                >= *end_time.get_or_insert(now + MIN_SEARCH_TIME_SLICE.max(now - pass_start_time))
+            {
+                break;
+            }
+            if deferred_time < deferred_slice {
+                deferred_time += poll_deferrable_tasks(
+                    &mut self.tasks,
+                    &self.queue,
+                    deferred_slice - deferred_time,
+                );
+            }
+            self.round_search_count -= 1;
+            if let Some(task_index) = self.search_indexes.pop_front() {
+                poll_task(&mut self.tasks, task_index);
+            }
+        }
+        deferred_time
+    }
+
     /// Wakes `thread_waker` as soon as a task is ready.
     pub fn register_waker(&self, thread_waker: &Waker) {
         let mut queue = self.queue.lock();
-        match queue.task_indexes.is_empty() && queue.deferrable_indexes.is_empty() {
+        match queue.task_indexes.is_empty()
+            && queue.deferrable_indexes.is_empty()
+            && self.search_indexes.is_empty()
+        {
             true => queue.thread_waker = Some(thread_waker.clone()),
             false => thread_waker.wake_by_ref(),
         }
     }
+}
+
+fn is_search(tasks: &Slab<Task<'_>>, task_index: usize) -> bool {
+    tasks.get(task_index).is_some_and(|task| task.is_search)
 }
 
 /// Polls deferrable tasks until none is ready or one ends after `slice`. Returns the time that they have taken.
@@ -178,6 +268,7 @@ fn poll_task(tasks: &mut Slab<Task<'_>>, task_index: usize) {
         .poll(&mut Context::from_waker(&task.waker))
         .is_ready();
     (task.state.is_deferrable).store(IS_DEFERRABLE.take(), Ordering::Relaxed);
+    task.is_search = IS_SEARCH.take();
     if is_finished {
         tasks.remove(task_index);
     }
@@ -229,6 +320,28 @@ mod tests {
         scheduler.run_pass(Instant::now());
         assert_eq!(*finished.borrow(), [2, 1, 0]);
         assert!(scheduler.tasks.is_empty());
+    }
+
+    #[test]
+    fn other_tasks_pass_a_round_of_searches_which_keep_their_order() {
+        let finished = &RefCell::new(Vec::new());
+        let mut scheduler = Scheduler::default();
+        for index in 0..3 {
+            scheduler.spawn_task(Box::pin(async move {
+                let search = async { std::thread::sleep(MIN_SEARCH_TIME_SLICE) };
+                defer_search(std::pin::pin!(search)).await;
+                finished.borrow_mut().push(index);
+            }));
+        }
+        let mut round_ends = Vec::new();
+        for index in 10..13 {
+            scheduler.spawn_task(Box::pin(async move { finished.borrow_mut().push(index) }));
+            // With a start in the future, the searches get their minimum time slice.
+            scheduler.run_pass(Instant::now() + Duration::from_hours(1));
+            round_ends.push(scheduler.is_round_finished());
+        }
+        assert_eq!(*finished.borrow(), [10, 0, 11, 1, 12, 2]);
+        assert_eq!(round_ends, [false, false, true]);
     }
 
     /// Returns the order in which deferrable tasks 0-2 and other tasks 3-4 finish. Task 3 wakes task 2.

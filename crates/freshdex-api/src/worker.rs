@@ -3,7 +3,7 @@
 //! A disconnect does not cancel a request, whose steps may hold memory or have effects. It only ends waits, and makes
 //! the gateway refuse a write that it has not sent yet.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
 
-use crate::admission::ReadAdmission;
+use crate::admission::ThreadAdmission;
 use crate::body::DISCARD_TIMEOUT;
 use crate::error::ApiError;
 use crate::protocol::{Connection, Stream};
@@ -107,7 +107,7 @@ pub enum Command {
 struct Worker {
     server: Arc<Server>,
     thread_index: usize,
-    admission: RefCell<ReadAdmission>,
+    admission: ThreadAdmission,
     pass_start_time: Cell<Instant>,
     is_closing: Cell<bool>,
 }
@@ -125,7 +125,7 @@ pub async fn run_worker(
     let worker = &Worker {
         server,
         thread_index,
-        admission: RefCell::new(ReadAdmission::new(Instant::now())),
+        admission: ThreadAdmission::new(Instant::now()),
         pass_start_time: Cell::new(Instant::now()),
         is_closing: Cell::new(false),
     };
@@ -158,10 +158,11 @@ pub async fn run_worker(
             .server
             .busy_nanos
             .fetch_add(duration.as_nanos() as u64, Relaxed);
-        worker
-            .admission
-            .borrow_mut()
-            .finish_pass(start_time + duration, duration);
+        worker.admission.finish_pass(
+            start_time + duration,
+            duration,
+            scheduler.is_round_finished(),
+        );
         scheduler.register_waker(context.waker());
         Poll::Pending
     });

@@ -7,4 +7,4 @@
 - **Rejected:** charging the measured bytes to the searches' budget, which would refuse an ordinary search that builds a zone index or a trie.
 - **Failed attempt:** stopping at half of the free heap. A trie that doubled took a node of 512 MiB to 613.
 - **Test:** `tests/known_issues/test_read_memory.py`. Its nodes of 512 MiB peak at 113-392 MiB.
-- **Cost:** two atomic loads per deadline check, not measured. On a node that is short of memory, [some reads that would have fit get 429](fuzzy-refusal.md).
+- **Cost:** two atomic loads per deadline check, not measured. The margin refused [reads that would have fit](fuzzy-refusal.md), so [an account per request](gateway-memory.md) has replaced the meter.

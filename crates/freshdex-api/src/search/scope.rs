@@ -66,6 +66,11 @@ impl SearchScope {
 
     fn matches_name(&self, pattern: &str, permission: &IndexPermission) -> bool {
         (self.definition.as_ref()).is_some_and(|definition| {
+            if !pattern.contains('*') {
+                let has_name =
+                    definition.name == pattern || definition.aliases.contains_key(pattern);
+                return has_name && permission.permits_name(pattern);
+            }
             definition
                 .list_names()
                 .any(|name| matches_wildcard(pattern, name) && permission.permits_name(name))
@@ -225,11 +230,13 @@ impl<'a> QueryParser<'a> {
     }
 
     /// Returns the query for a condition on `_index`, which holds if one of `patterns` names the index or an alias of it.
-    pub(super) fn create_index_query(&self, patterns: &[JsonValue<'_>]) -> Result<Query> {
+    pub(super) fn create_index_query(&mut self, patterns: &[JsonValue<'_>]) -> Result<Query> {
         check_limit("values of [_index]", patterns.len(), MAX_INDEX_TERM_COUNT)?;
         let mut is_match = false;
-        for pattern in patterns {
+        for (position, pattern) in patterns.iter().enumerate() {
             let pattern = super::query::expect_pattern(pattern, "_index")?;
+            // A wildcard is matched against every alias. The first value belongs to its clause.
+            self.count_clauses(usize::from(position > 0 && pattern.contains('*')))?;
             is_match |= self
                 .scope
                 .is_some_and(|scope| scope.matches_name(pattern, &self.permission));
@@ -241,6 +248,5 @@ impl<'a> QueryParser<'a> {
     }
 }
 
-/// Each value is matched against every alias of the index.
 const MAX_INDEX_TERM_COUNT: usize = 1024;
 const MAX_COPIED_FILTER_BYTES: usize = 4 << 20;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshdex_core::{ErrorKind, Result};
-use freshdex_flow::{AllocationMeter, MemoryQuota};
+use freshdex_flow::{MemoryQuota, ReadAccount};
 
 use super::Api;
 use crate::error::ApiError;
@@ -30,10 +30,10 @@ pub struct ResponsePlan {
 }
 
 fn run_writer(
-    mut budget: ResponseBudget,
+    budget: ResponseBudget,
     write: &impl Fn(&mut JsonBuffer) -> Result<()>,
 ) -> (Result<()>, JsonBuffer) {
-    budget.meter = AllocationMeter::start_meter();
+    let _scope = ReadAccount::get_current().enter_scope();
     let mut output = JsonBuffer::with_budget(budget.input_bytes, budget);
     let result = write(&mut output).and_then(|()| output.finish_budget());
     (result, output)
@@ -52,7 +52,6 @@ pub async fn build_response(
         input_bytes: plan.input_bytes,
         deadline,
         caller: None,
-        meter: AllocationMeter::start_meter(),
     };
     budget.reserve_bytes(0, 0)?;
     let cost_bytes = plan.cost_bytes;

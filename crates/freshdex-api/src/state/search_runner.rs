@@ -85,7 +85,9 @@ pub async fn execute_search<'a>(
     check_year_numbers(api, index, overrides.pinned, &search).await?;
     let mut request = search.request;
     let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize);
-    let deadline = (search.timeout).and_then(|timeout| Instant::now().checked_add(timeout));
+    let start_time = Instant::now();
+    let deadline = (search.timeout).and_then(|timeout| start_time.checked_add(timeout));
+    let mut timeout = search.timeout;
     let response = loop {
         if let Some(statistics) = &overrides.statistics {
             request.statistics = statistics.clone();
@@ -98,10 +100,12 @@ pub async fn execute_search<'a>(
             Some(pinned) => pinned.search(request),
             None => api.service.search(index, request),
         };
-        match search_with_timeout(run_metered(execution), search.timeout).await {
+        match search_with_timeout(run_metered(execution), start_time, timeout).await {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => quota.raise_limit()?,
             result => break result?,
         }
+        // The first attempt has the query timeout itself, and its error says what it has waited for.
+        timeout = Some(timeout.unwrap_or(Duration::MAX).min(api.query_timeout));
         // Parsing again in this rare case saves every other search a copy of its request.
         request = parse_request().await?.request;
     };
@@ -269,6 +273,7 @@ pub async fn resolve_search(
 
 async fn search_with_timeout(
     search: impl Future<Output = freshdex_core::Result<SearchResponse>>,
+    start_time: Instant,
     timeout: Option<Duration>,
 ) -> freshdex_core::Result<SearchResponse> {
     let Some(timeout) = timeout else {
@@ -280,7 +285,7 @@ async fn search_with_timeout(
             format!("search exceeded its [timeout] of {timeout:?}"),
         )
     };
-    tokio::time::timeout(timeout, search)
+    tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), search)
         .await
         .map_err(create_error)?
 }

@@ -31,13 +31,28 @@ const MAX_OCCUPANCY: Duration = Duration::from_secs(1);
 /// How long a read waits in a standing queue.
 const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
 
+/// Gets have their own permits, so that an overload of searches neither delays nor sheds them.
 pub(crate) struct ReadWindow {
-    permits: Semaphore,
-    controller: Mutex<QueueController>,
+    pub gets: ReadPermits,
+    pub searches: ReadPermits,
 }
 
 impl ReadWindow {
     pub(crate) fn new() -> Self {
+        Self {
+            gets: ReadPermits::new(),
+            searches: ReadPermits::new(),
+        }
+    }
+}
+
+pub(crate) struct ReadPermits {
+    permits: Semaphore,
+    controller: Mutex<QueueController>,
+}
+
+impl ReadPermits {
+    fn new() -> Self {
         Self {
             permits: Semaphore::new(PERMIT_COUNT),
             controller: QueueController::new(BURST_TOLERANCE).into(),
@@ -102,7 +117,7 @@ mod tests {
         rate: u32,
         serve_read: impl Fn() -> F,
     ) -> Vec<Option<Duration>> {
-        let (window, serve_read) = (&ReadWindow::new(), &serve_read);
+        let (window, serve_read) = (&ReadPermits::new(), &serve_read);
         let send_read = |index: u32| async move {
             runtime.sleep(Duration::from_secs(1) * index / rate).await;
             let start_time = runtime.get_time();

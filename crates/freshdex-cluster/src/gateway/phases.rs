@@ -9,6 +9,7 @@ use freshdex_core::phases::SearchPhases;
 use freshdex_core::query::Query;
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SearchResponse};
+use freshdex_flow::check_read_memory;
 use freshdex_query::{
     IndexReader, LookupResult, MergedResult, RankedRow, TermLookup, add_lookup_results, run_phases,
 };
@@ -38,6 +39,8 @@ impl IndexReader for PlanReader<'_> {
             retains_snapshots,
         } = *self;
         async move {
+            // One poll can start many reads, each with a copy of the query.
+            check_read_memory()?;
             let request = gateway
                 .resolve_neighbors(plan, request.into(), None, retains_snapshots)
                 .await?;

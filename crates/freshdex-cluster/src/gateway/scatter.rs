@@ -19,6 +19,7 @@ use super::Gateway;
 use super::stale_reads::Freshness;
 use crate::catalog::NodeId;
 use crate::coordinator::view::View;
+use crate::flow::read_window::ReadPermits;
 use crate::metrics::Counter;
 use crate::replica::ReplicaHost;
 use crate::replica::client_read::ClientRead;
@@ -143,13 +144,14 @@ impl Gateway {
     async fn retry_read<T, F: Future<Output = Result<T>>>(
         &self,
         index: &Index,
+        permits: &ReadPermits,
         shard_count: u32,
         attempt: impl Fn(View) -> F,
     ) -> Result<T> {
         self.retry_while_unavailable(|| async {
             let read = pin!(self.read_with_view(index, Freshness::Preferred, &attempt));
             let has_peers = self.endpoint.state.load().members.len() > 1;
-            self.read_window
+            permits
                 .run_read(&self.runtime, has_peers.then_some(shard_count), read)
                 .await
         })
@@ -466,7 +468,9 @@ impl Gateway {
             })
             .await
         };
-        let documents = self.retry_read(index, groups.len() as u32, attempt).await?;
+        let documents = self
+            .retry_read(index, &self.read_window.gets, groups.len() as u32, attempt)
+            .await?;
         Ok(restore_order(shard_ids.into_iter(), documents).collect())
     }
 
@@ -477,9 +481,12 @@ impl Gateway {
     ) -> Result<SearchResponse> {
         let request = Arc::new(request);
         let start_time = self.runtime.get_time();
-        self.retry_read(index, index.definition.get_shard_count(), |view| {
-            self.attempt_search(view, index, &request, start_time)
-        })
+        self.retry_read(
+            index,
+            &self.read_window.searches,
+            index.definition.get_shard_count(),
+            |view| self.attempt_search(view, index, &request, start_time),
+        )
         .await
     }
 

@@ -3,7 +3,7 @@
 //! Most searches need one round trip: each shard ranks its likely share of the hits, and each node adds the sources of
 //! its best ones. A shard whose share was too small is asked for all hits, and missing sources are fetched last.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use freshdex_core::aggregation::{Aggregation, AggregationResult};
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, ErrorKind, Result, ShardId};
-use freshdex_flow::MemoryQuota;
+use freshdex_flow::{MemoryQuota, check_read_memory, inherit_account};
 use freshdex_query::{
     Budget, MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
     classify_request, has_more_like_this, list_clause_requests, list_incomplete_shards,
@@ -79,6 +79,15 @@ impl ReplyQuota {
     }
 }
 
+/// Returns the argument of [`Budget::with_memory_limit`] for a merge.
+fn create_memory_limit(quota: MemoryQuota) -> impl Fn(u64) -> Result<()> {
+    let quota = RefCell::new(quota);
+    move |size_bytes| {
+        check_read_memory()?;
+        quota.borrow_mut().reserve_bytes(size_bytes)
+    }
+}
+
 impl RankedShards {
     /// Replaces the elements of the shards that `other` has.
     fn replace_shards(&mut self, other: Self) {
@@ -104,8 +113,7 @@ impl RankedShards {
         is_abandoned: &dyn Fn() -> bool,
     ) -> Result<(MergedResult, Vec<Option<Document>>)> {
         drop(self.reservations);
-        let memory = RefCell::new(memory);
-        let reserve_memory = |size_bytes| memory.borrow_mut().reserve_bytes(size_bytes);
+        let reserve_memory = create_memory_limit(memory);
         let budget = &Budget::new(is_abandoned).with_memory_limit(&reserve_memory);
         let result_sizes = self.results.iter().map(ShardResult::estimate_memory_bytes);
         budget.charge_memory(result_sizes.sum())?;
@@ -311,8 +319,7 @@ impl Gateway {
         let size_bytes = partials.iter().map(Bytes::len).sum();
         let memory = MemoryQuota::new(&self.replicas.search_memory);
         let merge = move |is_abandoned: &dyn Fn() -> bool| {
-            let memory = RefCell::new(memory);
-            let reserve_memory = |size_bytes| memory.borrow_mut().reserve_bytes(size_bytes);
+            let reserve_memory = create_memory_limit(memory);
             let budget = &Budget::new(is_abandoned).with_memory_limit(&reserve_memory);
             merge_deferred_aggregations(&aggregations, &partials, budget)
         };
@@ -332,9 +339,22 @@ impl Gateway {
         };
         let caller = Arc::new(());
         let weak_caller = Arc::downgrade(&caller);
-        let job = move || contain_panic(|| merge(&|| weak_caller.strong_count() == 0));
+        let job = move || {
+            let heap_error = OnceCell::new();
+            let is_abandoned = || match check_read_memory() {
+                Ok(()) => weak_caller.strong_count() == 0,
+                Err(error) => {
+                    _ = heap_error.set(error);
+                    true
+                }
+            };
+            let result = contain_panic(|| merge(&is_abandoned));
+            heap_error
+                .into_inner()
+                .map_or(result, |error| Ok(Err(error)))
+        };
         self.runtime
-            .run_job(pool, job)
+            .run_job(pool, inherit_account(job))
             .await
             .map_err(Error::internal)?
     }

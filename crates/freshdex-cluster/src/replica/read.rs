@@ -10,7 +10,7 @@ use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
-use freshdex_flow::MemoryQuota;
+use freshdex_flow::{MemoryQuota, ReadAccount};
 use freshdex_query::{
     Budget, MergedResult, PlanHint, RankedRow, ShardResult, add_lookup_results, choose_hit_limit,
     collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, list_matches,
@@ -38,6 +38,8 @@ struct PinnedRead {
     snapshots: Vec<Snapshot>,
     has_pin: bool,
     memory: Mutex<ReadMemory>,
+    /// That of the client's request, if this node is its gateway.
+    account: ReadAccount,
 }
 
 struct ReadMemory {
@@ -104,6 +106,7 @@ impl ReplicaHost {
                 size_bytes: 0,
                 heap_result: Ok(()),
             }),
+            account: ReadAccount::get_current(),
         };
         let options = pinned.create_options();
         match (self.query_scheduler)

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::{Error, Result};
+use freshdex_flow::inherit_account;
 use freshdex_runtime::{Pool, Time, report_scheduled_query};
 use futures::FutureExt;
 use futures::future::{Either, poll_immediate, select};
@@ -39,6 +40,15 @@ const REPLY_PART_BYTES: usize = 1 << 20;
 
 /// Without a receipt after this time, the part or the receipt was lost, or the caller has given up.
 const PART_RECEIPT_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(MAX_UNANSWERED_PROBES);
+
+tokio::task_local! {
+    static CALL_ARRIVAL_TIME: Time;
+}
+
+/// Returns when this node received the call that the current task serves, if it serves one.
+pub(crate) fn get_call_arrival_time() -> Option<Time> {
+    CALL_ARRIVAL_TIME.try_with(|time| *time).ok()
+}
 
 /// A message that is answered by a handler outside the control loop.
 pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -133,7 +143,9 @@ impl<R: Request> Call<'_, R> {
             Ok(ReplyBody::Whole(body)) => body.decode_value(),
             Ok(ReplyBody::Parts(parts)) => {
                 let decode = move || Body::Encoded(parts.concat().into()).decode_value();
-                runtime.run_job(R::REPLY_POOL, decode).await
+                runtime
+                    .run_job(R::REPLY_POOL, inherit_account(decode))
+                    .await
             }
             Err(_) => Err(Error::unavailable("a message between nodes was lost")),
         };
@@ -479,6 +491,7 @@ impl Endpoint {
             }
             endpoint.end_incoming_call(from, call_id);
         };
+        let call = CALL_ARRIVAL_TIME.scope(self.runtime.get_time(), call);
         self.runtime.spawn_task(lane.get_executor(), call.boxed());
         Ok(())
     }

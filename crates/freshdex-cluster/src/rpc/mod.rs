@@ -17,7 +17,7 @@ use arc_swap::ArcSwap;
 use freshdex_runtime::Runtime;
 
 use self::call::Calls;
-pub(crate) use self::call::{Alternative, Request, create_reply_error};
+pub(crate) use self::call::{Alternative, Request, create_reply_error, get_call_arrival_time};
 pub(crate) use self::call_group::CallGroup;
 pub(crate) use self::context::{Context, EventSink, OBSERVER_COUNT};
 use self::hedge::HedgeDelay;

@@ -136,7 +136,8 @@ async fn expand_groups(
             ..SearchRequest::new(Query::Bool(query), inner.offset + inner.limit)
         })
     };
-    let searches = Vec::from_iter(hits.iter().map(search_group));
+    // A query is copied only when its search starts, so that the reader can refuse the next one.
+    let searches = Vec::from_iter(hits.iter().map(|hit| async { search_group(hit).await }));
     let mut groups = try_join_all(searches).await?;
     for group in &mut groups {
         group

@@ -114,9 +114,13 @@ async fn rescore_top_hits(
     let mut lists = Vec::new();
     add_hit_lists(&request.aggregations, results, &mut lists);
     lists.retain(|(top_hits, _)| top_hits.sort.is_empty());
-    for (top_hits, results) in lists {
-        let list_rows = |result: &&mut TopHits| {
-            let hits = result.rows.iter().zip(&result.response.hits);
+    for (top_hits, mut results) in lists {
+        // The hits are larger than their rows, so freeing them keeps this step from growing the heap.
+        let take_rows = |result: &mut &mut TopHits| {
+            let hits = result
+                .rows
+                .iter()
+                .zip(std::mem::take(&mut result.response.hits));
             Vec::from_iter(hits.map(|(&(shard_id, row_id), hit)| RankedRow {
                 shard_id,
                 row_id,
@@ -124,7 +128,7 @@ async fn rescore_top_hits(
                 sort_values: Default::default(),
             }))
         };
-        let mut rankings = Vec::from_iter(results.iter().map(list_rows));
+        let mut rankings = Vec::from_iter(results.iter_mut().map(take_rows));
         apply_rescorers(reader, request, rescorers, &mut rankings).await?;
         for (result, ranking) in results.into_iter().zip(rankings) {
             let page =

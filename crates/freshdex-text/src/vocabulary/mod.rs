@@ -5,6 +5,7 @@
 //!
 //! No lock is held across a charge of the budget, and a cancelled search keeps the terms that it has inserted.
 
+mod chunked_list;
 mod trie;
 
 use std::collections::BTreeMap;
@@ -131,7 +132,6 @@ impl Vocabulary {
 
     fn insert_terms(&self, terms: &[TermBytes]) -> Result<()> {
         let mut trie = self.trie.write();
-        freshdex_flow::check_doubling(trie.measure_full_buffers())?;
         (terms.iter().try_for_each(|term| trie.insert_term(term))).ok_or_else(|| {
             Error::invalid_request("fuzzy words and patterns need a field whose distinct terms in a shard have under 4 GiB")
         })

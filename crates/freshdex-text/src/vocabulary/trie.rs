@@ -9,6 +9,7 @@ use std::ops::Range;
 use memchr::memmem::Finder;
 use smallvec::SmallVec;
 
+use super::chunked_list::ChunkedList;
 use crate::prefetch::prefetch_element;
 
 /// Follows each term in the text. No indexed term contains it.
@@ -52,16 +53,18 @@ impl Edge {
 /// Each term is stored with its [`SEPARATOR`], so none is a prefix of another and each has a leaf.
 pub struct Trie {
     /// The first leads to the root.
-    edges: Vec<Edge>,
-    text: Vec<u8>,
+    edges: ChunkedList<Edge>,
+    text: ChunkedList<u8>,
     term_count: usize,
 }
 
 impl Default for Trie {
     fn default() -> Self {
+        let mut edges = ChunkedList::default();
+        edges.append_range(1);
         Self {
-            edges: vec![Edge::default()],
-            text: Vec::new(),
+            edges,
+            text: ChunkedList::default(),
             term_count: 0,
         }
     }
@@ -73,16 +76,7 @@ impl Trie {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        size_of_val(&self.edges[..]) + self.text.len()
-    }
-
-    /// Returns the size of the buffers that a batch of insertions may double.
-    pub fn measure_full_buffers(&self) -> usize {
-        fn measure_buffer<T>(buffer: &Vec<T>) -> usize {
-            let is_full = buffer.len() > buffer.capacity() - buffer.capacity() / 16;
-            usize::from(is_full) * buffer.capacity() * size_of::<T>()
-        }
-        measure_buffer(&self.edges) + measure_buffer(&self.text)
+        self.edges.get_size_bytes() + self.text.get_size_bytes()
     }
 
     /// Has no effect if the trie has `term`. Returns `None` if `term` exceeds 64 KiB or the trie its 32-bit offsets.
@@ -117,7 +111,10 @@ impl Trie {
                 continue;
             }
             let length = u16::try_from(term.len() - depth).ok()?;
-            let end = u32::try_from(self.text.len() + term.len() + 1).ok()?;
+            let range = self.text.append_range(term.len() + 1)?;
+            let end = range.end as u32;
+            self.text[range.start..range.end - 1].copy_from_slice(term);
+            self.text[range.end - 1] = SEPARATOR;
             let child = Edge {
                 label,
                 is_leaf: true,
@@ -125,8 +122,6 @@ impl Trie {
                 start: end - u32::from(length),
             };
             self.edges[parent_index] = self.append_edge(parent, child)?;
-            self.text.extend_from_slice(term);
-            self.text.push(SEPARATOR);
             self.term_count += 1;
             break;
         }
@@ -137,10 +132,11 @@ impl Trie {
     fn append_edge(&mut self, mut parent: Edge, child: Edge) -> Option<Edge> {
         let children = parent.get_range();
         if children.is_empty() || children.len().is_power_of_two() {
-            parent.start = self.edges.len().try_into().ok()?;
-            let end = self.edges.len() + (2 * children.len()).max(1);
-            self.edges.extend_from_within(children);
-            self.edges.resize(end, Edge::default());
+            let range = self.edges.append_range((2 * children.len()).max(1))?;
+            parent.start = range.start as u32;
+            for (source, target) in children.zip(range) {
+                self.edges[target] = self.edges[source];
+            }
         }
         self.edges[parent.get_range().end] = child;
         Some(Edge {
@@ -158,11 +154,10 @@ impl Trie {
         start: usize,
         terms: &mut Vec<TermBytes>,
     ) -> Option<usize> {
-        let find_term_end =
-            |offset| Some(offset + memchr::memchr(SEPARATOR, self.text.get(offset..)?)?);
-        let next_start = find_term_end(start + STEP_TEXT_BYTES).map(|end| end + 1);
-        let text = &self.text[..next_start.unwrap_or(self.text.len())];
-        let mut offset = start;
+        let tail = self.text.get_chunk_tail(start);
+        let find_term_end = |offset| Some(offset + memchr::memchr(SEPARATOR, tail.get(offset..)?)?);
+        let text = &tail[..find_term_end(STEP_TEXT_BYTES).map_or(tail.len(), |end| end + 1)];
+        let mut offset = 0;
         while let Some(distance) = finder.find(&text[offset..])
             && let Some(term_end) = find_term_end(offset + distance)
         {
@@ -170,7 +165,7 @@ impl Trie {
             terms.push(TermBytes::from_slice(&text[term_start..term_end]));
             offset = term_end + 1;
         }
-        next_start
+        self.text.find_element(start + text.len())
     }
 }
 
@@ -213,8 +208,9 @@ impl<A: Automaton> Traversal<A> {
                 };
                 let range = edge.get_range();
                 if !edge.is_leaf {
-                    prefetch_element(&trie.edges, range.start);
-                    prefetch_element(&trie.edges, range.end - 1);
+                    let children = &trie.edges[range];
+                    prefetch_element(children, 0);
+                    prefetch_element(children, children.len() - 1);
                     self.stack.push((edge, depth + 1, next_state));
                     continue;
                 }
@@ -295,6 +291,32 @@ mod tests {
         let actual = BTreeSet::from_iter(matches.iter().map(|(term, _)| term.clone()));
         assert_eq!(actual.len(), matches.len());
         assert!(earlier_terms.is_subset(&actual) && actual.is_subset(&terms));
+    }
+
+    #[test]
+    fn terms_at_the_ends_of_chunks_are_found() {
+        let create_term = |number: usize| {
+            TermBytes::from_slice(format!("{number:x}-{}", "a".repeat(number % 29)).as_bytes())
+        };
+        let terms = BTreeSet::from_iter((0..200_000).map(create_term));
+        let mut trie = Trie::default();
+        for term in terms.iter().chain(&terms) {
+            trie.insert_term(term).unwrap();
+        }
+        assert_eq!(trie.get_term_count(), terms.len());
+        let (mut traversal, mut matches) = (Traversal::new(&trie, AnyTerm), Vec::new());
+        while traversal.run_step(&trie, &mut matches) {}
+        let (mut found_terms, mut next_start) = (Vec::new(), Some(0));
+        while let Some(start) = next_start {
+            next_start = trie.find_substring(&Finder::new("-"), start, &mut found_terms);
+        }
+        for mut actual in [
+            found_terms,
+            Vec::from_iter(matches.into_iter().map(|(term, _)| term)),
+        ] {
+            actual.sort();
+            assert!(actual.iter().eq(&terms));
+        }
     }
 
     #[test]

@@ -1,16 +1,22 @@
 //! Releases the memory that a node can spare while its heap nears its limit, so that only memory in use refuses writes.
 
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use freshdex_cluster::{SHORT_MEMORY_FRACTION, take_requested_heap_bytes};
 use freshdex_core::index_cache::INDEX_CACHE;
-use freshdex_flow::{count_allocated_bytes, set_heap_limit};
+use freshdex_flow::{HeapEvent, count_allocated_bytes, set_heap_event_handler, set_heap_limit};
 use freshdex_text::TextSource;
 
 use super::{purge_freed_memory, read_heap_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the purges that a series of refused reads causes.
+const MIN_PURGE_INTERVAL: Duration = Duration::from_millis(10);
+/// A huge page makes the free memory beside a block resident, and no purge releases that. It adds up to about 100 MiB, so
+/// a node with less memory than this takes none.
+const MIN_HUGE_PAGE_MEMORY_BYTES: u64 = 2 << 30;
 /// The index cache keeps its limit divided by this, because searches that find no index cost far more.
 const MIN_CACHE_DIVISOR: u64 = 4;
 /// A purge is due once the memory divided by this has become unused.
@@ -26,35 +32,95 @@ fn compute_cache_limit(other_bytes: u64, target_bytes: u64, max_cache_bytes: u64
         .clamp(max_cache_bytes / MIN_CACHE_DIVISOR, max_cache_bytes)
 }
 
-pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Result<()> {
-    let target_bytes = (memory_bytes as f64 * SHORT_MEMORY_FRACTION) as u64;
-    let run_thread = move || {
-        // What the last purge could not release.
-        let mut min_unused_bytes = 0;
-        loop {
-            let limit_bytes = (memory_bytes as f64 * MAX_READ_FRACTION) as u64;
-            set_heap_limit(limit_bytes.saturating_sub(min_unused_bytes));
-            thread::sleep(CHECK_INTERVAL);
-            let (heap_bytes, allocated_bytes) = (read_heap_bytes(), count_allocated_bytes());
-            let unused_bytes = heap_bytes.saturating_sub(allocated_bytes);
-            min_unused_bytes = unused_bytes.min(min_unused_bytes);
-            let other_bytes =
-                (allocated_bytes + min_unused_bytes).saturating_sub(INDEX_CACHE.get_size_bytes());
-            let requested_bytes = target_bytes.min(take_requested_heap_bytes());
-            INDEX_CACHE.set_limit_bytes(compute_cache_limit(
-                other_bytes,
-                requested_bytes,
-                max_cache_bytes,
-            ));
-            if other_bytes > target_bytes {
-                TextSource::release_vocabularies((memory_bytes / MIN_VOCABULARY_DIVISOR) as usize);
-            }
-            if heap_bytes > requested_bytes
-                && unused_bytes - min_unused_bytes > memory_bytes / MIN_PURGE_DIVISOR
+struct HeapMonitor {
+    memory_bytes: u64,
+    max_cache_bytes: u64,
+    /// What the last purge could not release.
+    min_unused_bytes: u64,
+    purge_time: Instant,
+}
+
+impl HeapMonitor {
+    fn get_target_bytes(&self) -> u64 {
+        (self.memory_bytes as f64 * SHORT_MEMORY_FRACTION) as u64
+    }
+
+    /// Shrinks the index cache, and frees the tries if that does not keep the heap within its target.
+    fn shrink_caches(&self, requested_bytes: u64) {
+        let other_bytes = (count_allocated_bytes() + self.min_unused_bytes)
+            .saturating_sub(INDEX_CACHE.get_size_bytes());
+        INDEX_CACHE.set_limit_bytes(compute_cache_limit(
+            other_bytes,
+            requested_bytes,
+            self.max_cache_bytes,
+        ));
+        if other_bytes > self.get_target_bytes() {
+            TextSource::release_vocabularies((self.memory_bytes / MIN_VOCABULARY_DIVISOR) as usize);
+        }
+    }
+
+    /// Sets the limit of reads, after a purge if the heap exceeds `requested_bytes` and much of it has become unused.
+    fn update_limit(&mut self, requested_bytes: u64) {
+        let heap_bytes = read_heap_bytes();
+        let unused_bytes = heap_bytes.saturating_sub(count_allocated_bytes());
+        self.min_unused_bytes = unused_bytes.min(self.min_unused_bytes);
+        if heap_bytes > requested_bytes
+            && unused_bytes - self.min_unused_bytes > self.memory_bytes / MIN_PURGE_DIVISOR
+        {
+            self.purge_heap();
+        }
+        let limit_bytes = (self.memory_bytes as f64 * MAX_READ_FRACTION) as u64;
+        set_heap_limit(limit_bytes, self.min_unused_bytes);
+    }
+
+    fn purge_heap(&mut self) {
+        let earlier_bytes = count_allocated_bytes();
+        purge_freed_memory();
+        // The purge may have missed the blocks that were freed meanwhile.
+        self.min_unused_bytes =
+            read_heap_bytes().saturating_sub(earlier_bytes.max(count_allocated_bytes()));
+        self.purge_time = Instant::now();
+    }
+
+    fn handle_event(&mut self, event: HeapEvent) {
+        if event == HeapEvent::Shortage {
+            self.shrink_caches(self.get_target_bytes());
+            // What one purge could not release may have become free since, with the other blocks of its pages.
+            if self.min_unused_bytes > self.memory_bytes / MIN_PURGE_DIVISOR
+                && self.purge_time.elapsed() >= MIN_PURGE_INTERVAL
             {
-                purge_freed_memory();
-                min_unused_bytes = read_heap_bytes().saturating_sub(count_allocated_bytes());
+                self.purge_heap();
             }
+        }
+        self.update_limit(self.get_target_bytes());
+    }
+
+    fn check_heap(&mut self) {
+        let requested_bytes = self.get_target_bytes().min(take_requested_heap_bytes());
+        self.update_limit(requested_bytes);
+        self.shrink_caches(requested_bytes);
+    }
+}
+
+pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Result<()> {
+    if memory_bytes < MIN_HUGE_PAGE_MEMORY_BYTES
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
+    let monitor = Arc::new(Mutex::new(HeapMonitor {
+        memory_bytes,
+        max_cache_bytes,
+        min_unused_bytes: 0,
+        purge_time: Instant::now(),
+    }));
+    // Reads can allocate and free hundreds of megabytes within `CHECK_INTERVAL`, so they also run the monitor.
+    let shared_monitor = monitor.clone();
+    set_heap_event_handler(move |event| shared_monitor.lock().unwrap().handle_event(event));
+    let run_thread = move || {
+        loop {
+            monitor.lock().unwrap().check_heap();
+            thread::sleep(CHECK_INTERVAL);
         }
     };
     thread::Builder::new()

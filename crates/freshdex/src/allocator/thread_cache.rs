@@ -188,10 +188,14 @@ unsafe impl GlobalAlloc for CachingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size_bytes, layout.align());
             match [layout, new_layout].map(SizeClass::from_layout) {
-                [None, None] => count_block(
-                    MiMalloc.realloc(block, layout, new_size_bytes),
-                    new_size_bytes as i64 - layout.size() as i64,
-                ),
+                [None, None] => {
+                    let new_block = MiMalloc.realloc(block, layout, new_size_bytes);
+                    // Two changes instead of their sum, so that a read's account learns the size of its buffer.
+                    if !new_block.is_null() {
+                        add_allocated_bytes(-(layout.size() as i64));
+                    }
+                    count_block(new_block, new_size_bytes as i64)
+                }
                 [class, new_class] if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::mem::discriminant;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use freshdex_core::integrity::{VerificationMode, run_repeatable_read, suspend_verification};
 use freshdex_core::search::SearchRequest;
 use freshdex_core::{Error, ErrorKind, Result};
-use freshdex_flow::AllocationMeter;
+use freshdex_flow::check_read_memory;
 use freshdex_query::{
     Budget, QueryClass, SharedWork, classify_request, hash_request_shape, selects_vectors,
 };
@@ -19,9 +20,12 @@ use freshdex_shard::{Priority, Snapshot};
 use super::PinnedRead;
 use crate::metrics::Counter;
 use crate::replica::read_request::{ReadReply, ShardRead};
+use crate::rpc::get_call_arrival_time;
 
 const MAX_INLINE_ROWS: usize = 200;
 const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
+/// Another node's search that has waited this long leaves its thread to the calls behind it, which include gets.
+const MAX_INLINE_DELAY: Duration = Duration::from_millis(10);
 
 impl PinnedRead {
     pub(super) fn create_options(&self) -> QueryOptions {
@@ -32,6 +36,8 @@ impl PinnedRead {
         } else if self.may_read_disk() {
             self.host.metrics.add_count(Counter::QueriesPaged, 1);
             FirstSlice::DiskRead
+        } else if self.is_delayed_search() {
+            FirstSlice::Scheduled
         } else {
             FirstSlice::Inline
         };
@@ -83,6 +89,12 @@ impl PinnedRead {
     fn expects_large_sources(&self) -> bool {
         let filter = self.read.get_source_filter();
         filter.and_then(|filter| filter.limit_bytes) > Some(MAX_INLINE_SOURCE_BYTES)
+    }
+
+    fn is_delayed_search(&self) -> bool {
+        !matches!(self.read, ShardRead::Get { .. })
+            && get_call_arrival_time()
+                .is_some_and(|time| self.host.runtime.get_elapsed(time) > MAX_INLINE_DELAY)
     }
 
     fn may_read_disk(&self) -> bool {
@@ -149,16 +161,17 @@ impl PinnedRead {
         work: impl FnOnce(&Budget<'_>) -> T,
     ) -> T {
         let thread_bytes = Cell::new(0);
-        let meter = AllocationMeter::start_meter();
+        let scope = self.account.enter_scope();
         let is_exceeded = || {
-            if let Err(error) = meter.check_heap(thread_bytes.get()) {
+            if let Err(error) = check_read_memory() {
                 self.memory.lock().heap_result = Err(error);
                 return true;
             }
             control.is_slice_over()
-                && !meter.exclude_allocations(|| suspend_verification(|| control.yield_slot()))
+                && !scope.exclude_allocations(|| suspend_verification(|| control.yield_slot()))
         };
         let reserve_memory = |size_bytes| {
+            check_read_memory()?;
             let mut memory = self.memory.lock();
             let total_bytes = memory.size_bytes - thread_bytes.get() + size_bytes;
             memory.quota.reserve_bytes(total_bytes)?;

@@ -71,7 +71,6 @@ impl Operation for Series {
         buckets: &mut Vec<Bucket>,
         output: &mut JsonBuffer,
     ) -> Result<()> {
-        output.check_budget()?;
         let read_number = |bucket| self.gap_policy.read_number(&self.path, parent, bucket);
         let numbers = Vec::from_iter(buckets.iter().map(read_number));
         let subtract_earlier =
@@ -79,6 +78,7 @@ impl Operation for Series {
         let mut sum = 0.0;
         let mut previous_key = None;
         for (index, bucket) in buckets.iter_mut().enumerate() {
+            output.check_budget()?;
             let result = match self.function {
                 Function::CumulativeSum => {
                     sum += numbers[index].unwrap_or(0.0);

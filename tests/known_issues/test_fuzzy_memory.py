@@ -2,7 +2,6 @@
 
 import hashlib
 
-from expected_failure import check_promise, expect_failure
 from node_test_case import NodeTestCase, run_node
 
 ROW_COUNT, BULK_SIZE, WORD_COUNT = 20_000, 2000, 100
@@ -38,8 +37,7 @@ class FuzzyRefusalTest(NodeTestCase):
         query = {"match": {"title": {"query": create_word(0), "fuzziness": "AUTO"}}}
         return self.node.send_request("POST", "/shop/_search", {"query": query}).status
 
-    @expect_failure
     def test_search_succeeds_on_a_node_at_half_of_its_memory(self) -> None:
         self.load_titles()
         self.fill_heap(200)
-        check_promise(200 in [self.send_fuzzy_search() for _ in range(10)], True)
+        self.assertEqual([self.send_fuzzy_search() for _ in range(3)], [200] * 3)

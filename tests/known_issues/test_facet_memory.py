@@ -2,7 +2,6 @@
 
 import random
 
-from expected_failure import check_promise, expect_failure
 from node_test_case import NodeTestCase, run_node
 
 ROW_COUNT, BULK_SIZE = 200_000, 10_000
@@ -31,6 +30,5 @@ class FacetRefusalTest(NodeTestCase):
     def test_facet_succeeds_on_an_empty_heap(self) -> None:
         self.assertIn(200, self.list_statuses(0))
 
-    @expect_failure
     def test_facet_succeeds_on_a_node_with_data(self) -> None:
-        check_promise(200 in self.list_statuses(400), True)
+        self.assertEqual(self.list_statuses(400), [200] * 5)
