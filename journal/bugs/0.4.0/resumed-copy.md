@@ -6,4 +6,4 @@
 - **Fix:** `copy_file` verifies the checksum of an existing copy, and otherwise copies the file again. A snapshot and a restore both use it.
 - **Tests:** `tests/known_issues/test_resumed_copy.py`, for a snapshot and for a restore. Without the fix, the restored index was not green after 120 s.
 - **Cost:** a snapshot that resumes on another coordinator or after a restart, and each repeated attempt of a restore, downloads the files that were already copied.
-- **Remains:** by the code, a PUT of the corrupt chunk that the store applies only after the repeated copy still replaces the intact one.
+- **Remained:** [a late PUT of the corrupt chunk](late-corrupt-chunk.md). Since that fix no corrupt chunk is uploaded, so the snapshot's test corrupts the stored one itself.

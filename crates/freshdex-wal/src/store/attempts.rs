@@ -181,6 +181,9 @@ impl Store {
                                 < 2 * self.get_key_write_interval();
                         if !is_expected {
                             self.report_failure(path, &error);
+                            if let (0, Some(observer)) = (index, &self.restart_observer) {
+                                observer();
+                            }
                         }
                         timer = self.runtime.sleep(retry_delay);
                         retry_delay = (retry_delay * 2).min(schedule.max_retry_delay);

@@ -107,6 +107,7 @@ pub struct PacingRate {
 }
 
 type DenialObserver = dyn Fn(String) + Send + Sync;
+type RestartObserver = dyn Fn() + Send + Sync;
 
 /// A set of object stores that share one key space, partitioned by the hash of the key.
 #[derive(Clone)]
@@ -124,6 +125,7 @@ pub struct Store {
     class: RequestClass,
     pacing_rate: Option<PacingRate>,
     denial_observer: Option<Arc<DenialObserver>>,
+    restart_observer: Option<Arc<RestartObserver>>,
     limits_key_writes: bool,
 }
 
@@ -149,6 +151,7 @@ impl Store {
             class: RequestClass::General,
             pacing_rate: None,
             denial_observer: None,
+            restart_observer: None,
             limits_key_writes: false,
         }
     }
@@ -201,6 +204,15 @@ impl Store {
     pub fn with_denial_observer(&self, observer: impl Fn(String) + Send + Sync + 'static) -> Self {
         Self {
             denial_observer: Some(Arc::new(observer)),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the same store, which calls `observer` whenever the oldest running attempt of a request fails. The failure
+    /// of a later attempt does not count, because the request can still end with the answer to the oldest one.
+    pub fn with_restart_observer(&self, observer: impl Fn() + Send + Sync + 'static) -> Self {
+        Self {
+            restart_observer: Some(Arc::new(observer)),
             ..self.clone()
         }
     }

@@ -70,6 +70,9 @@ struct IndexEntry {
     description: SnapshotDescription,
     /// `None` until the snapshot is complete.
     descriptor_path: Option<String>,
+    /// The snapshots whose files the descriptor names. Release 0.3.0 neither writes nor keeps them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    writer_ids: Option<BTreeSet<u64>>,
 }
 
 /// The content of one snapshot.
@@ -220,15 +223,15 @@ impl ExternalRepository {
         self.store.read_large_record(&path).await
     }
 
-    /// Passes the path and the content of each complete snapshot's descriptor to `visit`, until that fails.
+    /// Passes the id and the content of each complete snapshot's descriptor to `visit`, until that fails.
     async fn visit_descriptors(
         &self,
         index: &RepositoryIndex,
-        mut visit: impl FnMut(&str, Result<Descriptor>) -> Result<()>,
+        mut visit: impl FnMut(u64, Result<Descriptor>) -> Result<()>,
     ) -> Result<()> {
-        for entry in index.snapshots.values() {
+        for (snapshot_id, entry) in &index.snapshots {
             if let Some(path) = &entry.descriptor_path {
-                visit(path, self.store.read_large_record(path).await)?;
+                visit(*snapshot_id, self.store.read_large_record(path).await)?;
             }
         }
         Ok(())
@@ -263,6 +266,7 @@ impl ExternalRepository {
             index.snapshots.entry(snapshot_id).or_insert(IndexEntry {
                 description: description.clone(),
                 descriptor_path: None,
+                writer_ids: None,
             });
             Ok(())
         };
@@ -272,7 +276,7 @@ impl ExternalRepository {
             let (mut index, version) = self.read_index().await?;
             let mut known_ids = BTreeMap::<_, BTreeSet<_>>::new();
             // The files of an unreadable descriptor are copied again.
-            let add_writers = |_: &str, other: Result<Descriptor>| {
+            let add_writers = |_, other: Result<Descriptor>| {
                 for (file_key, writer_id) in other.unwrap_or_default().writer_ids {
                     known_ids.entry(file_key).or_default().insert(writer_id);
                 }
@@ -289,6 +293,7 @@ impl ExternalRepository {
             let path = format!("{directory}/descriptor-{}", self.runtime.generate_random());
             self.store.put_object(&path, copy.encode_record()).await?;
             entry.descriptor_path = Some(path);
+            entry.writer_ids = Some(copy.writer_ids.into_values().collect());
             entry.description.end_millis =
                 Some((self.runtime.get_wall_clock_micros() / 1000) as i64);
             if self.replace_index(index, version).await? {
@@ -340,7 +345,7 @@ impl ExternalRepository {
         let store_file = |(file_key, (file, from)): (String, (FileReference, String))| async move {
             for writer_id in known_ids.get(&file_key).cloned().unwrap_or_default() {
                 let directory = get_file_directory(&file_key, writer_id);
-                if copier.has_intact_copy(&file, &directory).await? {
+                if copier.has_intact_copy(&file, &directory).await {
                     return Ok((file_key, writer_id));
                 }
             }
@@ -402,8 +407,19 @@ impl ExternalRepository {
     /// Returns objects, and directories whose objects are all live.
     async fn list_live_paths(&self, index: &RepositoryIndex) -> Result<BTreeSet<String>> {
         let mut live_paths = BTreeSet::new();
-        let mark_objects = |path: &str, descriptor: Result<Descriptor>| {
-            let descriptor = descriptor?;
+        let mark_objects = |snapshot_id: u64, descriptor: Result<Descriptor>| {
+            let entry = &index.snapshots[&snapshot_id];
+            let descriptor = match (descriptor, &entry.writer_ids) {
+                // An operator may put the descriptor back, so all that it can name stays.
+                (Err(error), Some(writer_ids)) if error.kind != ErrorKind::DeadlineExceeded => {
+                    let snapshot = &entry.description.name;
+                    tracing::error!(%error, snapshot, "keeping all files that a damaged snapshot may share");
+                    let ids = writer_ids.iter().chain([&snapshot_id]);
+                    live_paths.extend(ids.copied().map(get_snapshot_directory));
+                    return Ok(());
+                }
+                (descriptor, _) => descriptor?,
+            };
             let images = descriptor
                 .indexes
                 .into_values()
@@ -415,7 +431,7 @@ impl ExternalRepository {
             );
             let files = descriptor.writer_ids.iter();
             live_paths.extend(files.map(|(file_key, id)| get_file_directory(file_key, *id)));
-            live_paths.insert(path.to_owned());
+            live_paths.extend(entry.descriptor_path.clone());
             Ok(())
         };
         self.visit_descriptors(index, mark_objects).await?;

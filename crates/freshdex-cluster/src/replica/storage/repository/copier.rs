@@ -1,10 +1,12 @@
 //! Copies and verifies table files, at a bounded rate and in bounded memory.
+//!
+//! Invariant: only verified bytes are uploaded. A store can apply the PUT of a failed attempt at any later time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Runtime, Time};
 use freshdex_shard::FileReference;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -20,8 +22,10 @@ const CONCURRENT_CHUNKS_PER_FILE: usize = 2;
 /// What all attempts at one copy have achieved.
 #[derive(Default)]
 pub(crate) struct CopyProgress {
-    /// The objects that were read, in either store.
-    read_paths: Mutex<BTreeSet<String>>,
+    /// The method and the path of each request that has succeeded, in either store.
+    finished_requests: Mutex<BTreeSet<(&'static str, String)>>,
+    /// By directory in the source, the checksum of each chunk of a verified file that has several.
+    chunk_checksums: Mutex<BTreeMap<String, Vec<u32>>>,
     /// By directory in the target, whether the file there has its checksum.
     verdicts: Mutex<BTreeMap<String, bool>>,
     last_time: Mutex<Time>,
@@ -65,6 +69,19 @@ fn list_chunks(file: &FileReference) -> impl Iterator<Item = (usize, u64)> + use
     (offsets.map(move |offset| (size_bytes - offset).min(CHUNK_BYTES as u64))).enumerate()
 }
 
+struct Chunk<'a> {
+    number: usize,
+    content: Bytes,
+    checksum: u32,
+    _memory_permit: SemaphorePermit<'a>,
+}
+
+fn create_checksum_error(directory: &str) -> Error {
+    Error::internal(format!(
+        "file {directory} is corrupt: its checksum is wrong"
+    ))
+}
+
 pub(super) struct Copier<'a> {
     pub runtime: &'a Runtime,
     pub source: &'a TimedStore,
@@ -89,21 +106,25 @@ impl<'a> Copier<'a> {
         permit.expect("the semaphore is never closed")
     }
 
-    async fn read_object(&self, store: &TimedStore, path: &str, size_bytes: u64) -> Result<Bytes> {
-        let content = store.read_object(path, size_bytes).await?;
-        if self.progress.read_paths.lock().insert(path.to_owned()) {
+    fn record_request(&self, method: &'static str, path: &str) {
+        if (self.progress.finished_requests.lock()).insert((method, path.to_owned())) {
             *self.progress.last_time.lock() = self.runtime.get_time();
         }
+    }
+
+    async fn read_object(&self, store: &TimedStore, path: &str, size_bytes: u64) -> Result<Bytes> {
+        let content = store.read_object(path, size_bytes).await?;
+        self.record_request("GET", path);
         Ok(content)
     }
 
-    /// Returns the chunks of `file` with their numbers. If the checksum is wrong, an error replaces the last one.
+    /// Returns the chunks of `file` in order. If the checksum is wrong, an error replaces the last one.
     fn read_file<'b>(
         &'b self,
         (store, rate): (&'b TimedStore, &'b RateLimit),
         file: &'b FileReference,
         directory: &'b str,
-    ) -> impl Stream<Item = Result<(usize, Bytes, SemaphorePermit<'a>)>> + Send + 'b {
+    ) -> impl Stream<Item = Result<Chunk<'a>>> + Send + 'b {
         // The chunks take their permits in order, because one that waits for an earlier chunk keeps its own.
         let admit_chunk = move |(number, size_bytes): (usize, u64)| async move {
             (number, size_bytes, self.admit_read(rate, size_bytes).await)
@@ -129,10 +150,14 @@ impl<'a> Copier<'a> {
                 let (number, content, permit, hasher) = chunk?;
                 file_hasher.combine(&hasher);
                 if number + 1 == chunk_count && file_hasher.clone().finalize() != file.checksum {
-                    let message = format!("file {directory} is corrupt: its checksum is wrong");
-                    return Err(Error::internal(message));
+                    return Err(create_checksum_error(directory));
                 }
-                Ok((number, content, permit))
+                Ok(Chunk {
+                    number,
+                    content,
+                    checksum: hasher.finalize(),
+                    _memory_permit: permit,
+                })
             })
     }
 
@@ -142,35 +167,58 @@ impl<'a> Copier<'a> {
         })
     }
 
-    /// Returns whether the target has `file` in `directory`, with its checksum. All attempts read it only once.
-    pub async fn has_intact_copy(&self, file: &FileReference, directory: &str) -> Result<bool> {
+    /// Returns whether the target has `file` in `directory`, readable and with its checksum. All attempts read it only once.
+    pub async fn has_intact_copy(&self, file: &FileReference, directory: &str) -> bool {
         if !self.has_all_chunks(file, directory) {
-            return Ok(false);
+            return false;
         }
         if let Some(is_intact) = self.progress.verdicts.lock().get(directory) {
-            return Ok(*is_intact);
+            return *is_intact;
         }
-        let chunks = self.read_file((self.target, &self.target_rate), file, directory);
-        let is_intact = match chunks.map_ok(drop).try_collect::<()>().await {
-            Ok(()) => true,
-            Err(error) if error.kind == ErrorKind::DeadlineExceeded => return Err(error),
-            Err(error) => {
-                tracing::error!(%error, "an earlier copy of a file is damaged; copying it again");
-                false
-            }
-        };
-        (self.progress.verdicts.lock()).insert(directory.to_owned(), is_intact);
-        Ok(is_intact)
+        let target = self.target.without_denial_retries();
+        let chunks = self.read_file((&target, &self.target_rate), file, directory);
+        let result = chunks.map_ok(drop).try_collect::<()>().await;
+        if let Err(error) = &result {
+            tracing::error!(%error, "an earlier copy of a file is damaged or unreadable; copying it again");
+        }
+        (self.progress.verdicts.lock()).insert(directory.to_owned(), result.is_ok());
+        result.is_ok()
     }
 
-    /// An existing copy is verified, because a failed attempt may have written chunks of a file with a wrong checksum.
+    /// Returns the checksum of each chunk of the source's `file`, which has only one of its own. So it reads the whole file,
+    /// once for all attempts.
+    async fn compute_chunk_checksums(
+        &self,
+        file: &FileReference,
+        directory: &str,
+    ) -> Result<Vec<u32>> {
+        if list_chunks(file).count() <= 1 {
+            return Ok(vec![file.checksum]);
+        }
+        if let Some(checksums) = self.progress.chunk_checksums.lock().get(directory) {
+            return Ok(checksums.clone());
+        }
+        let chunks = self.read_file((self.source, &self.source_rate), file, directory);
+        let checksums: Vec<_> = chunks.map_ok(|chunk| chunk.checksum).try_collect().await?;
+        (self.progress.chunk_checksums.lock()).insert(directory.to_owned(), checksums.clone());
+        Ok(checksums)
+    }
+
+    /// An existing copy is verified, because release 0.3.0 uploads the chunks of a file before it knows their checksum.
     pub async fn copy_file(&self, file: &FileReference, from: &str, to: &str) -> Result<()> {
-        if self.has_intact_copy(file, to).await? {
+        if self.has_intact_copy(file, to).await {
             return Ok(());
         }
-        let write_chunk = |(number, content, permit): (usize, Bytes, SemaphorePermit<'a>)| async move {
-            let _permit = permit;
-            (self.target.put_object(&format!("{to}/{number}"), content)).await
+        let checksums = &self.compute_chunk_checksums(file, from).await?;
+        let write_chunk = |chunk: Chunk<'a>| async move {
+            if chunk.checksum != checksums[chunk.number] {
+                return Err(create_checksum_error(from));
+            }
+            let path = format!("{to}/{}", chunk.number);
+            self.target.put_object(&path, chunk.content.clone()).await?;
+            drop(chunk);
+            self.record_request("PUT", &path);
+            Ok(())
         };
         let chunks = self.read_file((self.source, &self.source_rate), file, from);
         (chunks.try_for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, write_chunk)).await?;

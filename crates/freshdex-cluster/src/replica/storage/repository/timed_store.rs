@@ -1,7 +1,7 @@
 //! Store requests that end. A [`Store`] repeats every failed attempt, also for a bucket that is gone or denies access.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,10 +15,11 @@ use parking_lot::Mutex;
 
 use crate::replica::storage::files::create_missing_error;
 
-/// A request fails after this time if attempts at its store have failed meanwhile.
+/// A request fails once its own attempts have kept failing for this time.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Without failed attempts, a request may be a long listing, or a chunk on a slow link.
 const SILENCE_TIMEOUT: Duration = Duration::from_mins(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The limit of S3 on the keys of one request.
 const MAX_DELETED_KEY_COUNT: usize = 1000;
 
@@ -28,18 +29,24 @@ pub(in crate::replica::storage) struct TimedStore {
     runtime: Runtime,
     /// `None` for the cluster's own store, whose outages only delay a copy.
     repository_url: Option<String>,
-    last_denial: Arc<Mutex<Option<String>>>,
+    retries_denials: bool,
 }
 
 impl TimedStore {
     pub fn new(store: &Store, runtime: &Runtime, repository_url: Option<String>) -> Self {
-        let last_denial = Arc::<Mutex<_>>::default();
-        let observed = last_denial.clone();
         Self {
-            store: store.with_denial_observer(move |message| *observed.lock() = Some(message)),
+            store: store.clone(),
             runtime: runtime.clone(),
             repository_url,
-            last_denial,
+            retries_denials: true,
+        }
+    }
+
+    /// Returns the same store for reads that the caller can do without. They fail soon after a 401 or 403.
+    pub fn without_denial_retries(&self) -> Self {
+        Self {
+            retries_denials: false,
+            ..self.clone()
         }
     }
 
@@ -60,31 +67,39 @@ impl TimedStore {
         self.store.route_path(path)
     }
 
-    async fn run_request<T>(
+    async fn run_request<F: Future>(
         &self,
         method: &str,
         path: &str,
-        request: impl Future<Output = T>,
-    ) -> Result<T> {
+        create_request: impl FnOnce(Store) -> F,
+    ) -> Result<F::Output> {
         let Some(url) = &self.repository_url else {
-            return Ok(request.await);
+            return Ok(create_request(self.store.clone()).await);
         };
-        let count_failures = || self.store.get_counters().failed_requests.load(Relaxed);
-        let (mut duration, mut request) = (Duration::ZERO, Box::pin(request));
+        let last_denial = Arc::new(Mutex::new(None));
+        let has_restarted = Arc::new(AtomicBool::new(false));
+        let (denial, flag) = (last_denial.clone(), has_restarted.clone());
+        let store = (self.store)
+            .with_denial_observer(move |message| *denial.lock() = Some(message))
+            .with_restart_observer(move || flag.store(true, Relaxed));
+        let mut request = Box::pin(create_request(store));
+        // The intervals are counted, not measured, because a prefetch makes no attempts while its consumer is busy.
+        let (mut duration, mut failure_start) = (Duration::ZERO, None);
         while duration < SILENCE_TIMEOUT {
-            let (start_time, failure_count) = (self.runtime.get_time(), count_failures());
-            let attempt = self.runtime.run_with_timeout(FAILURE_TIMEOUT, &mut request);
+            let attempt = self.runtime.run_with_timeout(CHECK_INTERVAL, &mut request);
             if let Some(value) = attempt.await {
                 return Ok(value);
             }
-            duration += FAILURE_TIMEOUT;
-            // A prefetch makes no attempts while its consumer is busy.
-            let was_polled = self.runtime.get_elapsed(start_time) < FAILURE_TIMEOUT * 5 / 4;
-            if was_polled && count_failures() > failure_count {
+            let interval_start = duration;
+            duration += CHECK_INTERVAL;
+            if has_restarted.swap(false, Relaxed)
+                && (duration >= *failure_start.get_or_insert(interval_start) + FAILURE_TIMEOUT
+                    || (!self.retries_denials && last_denial.lock().is_some()))
+            {
                 break;
             }
         }
-        let cause = self.last_denial.lock().clone().unwrap_or_else(|| {
+        let cause = last_denial.lock().take().unwrap_or_else(|| {
             "check that its bucket exists and that the node's credentials allow access".to_owned()
         });
         let message = format!(
@@ -95,7 +110,8 @@ impl TimedStore {
 
     /// Fails if the object is missing. `expected_bytes` only affects hedging.
     pub async fn read_object(&self, path: &str, expected_bytes: u64) -> Result<Bytes> {
-        let request = self.store.get_object(path, expected_bytes as usize);
+        let request =
+            |store: Store| async move { store.get_object(path, expected_bytes as usize).await };
         let object = self.run_request("GET", path, request).await?;
         Ok(object.ok_or_else(|| create_missing_error(path))?.value)
     }
@@ -110,11 +126,13 @@ impl TimedStore {
     }
 
     pub async fn get_record<T: Record>(&self, path: &str) -> Result<Option<Versioned<T>>> {
-        (self.run_request("GET", path, self.store.get_record(path))).await?
+        let request = |store: Store| async move { store.get_record(path).await };
+        self.run_request("GET", path, request).await?
     }
 
     pub async fn put_object(&self, path: &str, content: Bytes) -> Result<()> {
-        (self.run_request("PUT", path, self.store.put_object(path, content))).await
+        let request = |store: Store| async move { store.put_object(path, content).await };
+        self.run_request("PUT", path, request).await
     }
 
     pub async fn put_record_if<T: Record>(
@@ -123,17 +141,20 @@ impl TimedStore {
         record: &T,
         expected: Option<&UpdateVersion>,
     ) -> Result<PutOutcome<T>> {
-        let request = self.store.put_record_if(path, record, expected);
+        let request =
+            |store: Store| async move { store.put_record_if(path, record, expected).await };
         self.run_request("PUT", path, request).await?
     }
 
     pub async fn list_objects(&self, directory: &str) -> Result<Vec<(String, u64)>> {
-        (self.run_request("LIST", directory, self.store.list_objects(directory))).await
+        let request = |store: Store| async move { store.list_objects(directory).await };
+        self.run_request("LIST", directory, request).await
     }
 
     pub async fn delete_objects(&self, paths: &[String]) -> Result<()> {
         for group in paths.chunks(MAX_DELETED_KEY_COUNT) {
-            (self.run_request("DELETE", &group[0], self.store.delete_objects(group))).await?;
+            let request = |store: Store| async move { store.delete_objects(group).await };
+            self.run_request("DELETE", &group[0], request).await?;
         }
         Ok(())
     }

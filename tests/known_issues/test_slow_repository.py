@@ -4,14 +4,13 @@ import itertools
 from collections.abc import Callable
 
 from cluster_harness import ClusterTest, encode_store_error
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 TRANSFER_SECONDS = 24
 ERROR_INTERVAL = 10
 
 
 class SlowRepositoryTest(ClusterTest):
-    @expect_failure
     def test_restore_ends_although_some_requests_to_a_slow_repository_fail(self) -> None:
         """Each GET of a table file takes `TRANSFER_SECONDS`, and one in `ERROR_INTERVAL` gets 503 at once."""
         cluster, request_numbers = self.create_cluster(), itertools.count(1)
