@@ -87,7 +87,11 @@ class RestoreTest(ClusterTest):
         second.create_snapshot()
         first.fetch_json("POST", f"{path}/_restore?wait_for_completion=true")
         first.fetch_json("DELETE", path)
-        check_promise(second.restore_snapshot().status, 200)
+        repeated_status = first.send_request("DELETE", path).status
+        check_promise((repeated_status, second.restore_snapshot().status), (404, 200))
+        second.read_row_ids("copy")
+        first.fetch_json("DELETE", f"{path}*")
+        check_promise(second.send_request("GET", path).status, 404)
 
     def test_restore_ends_for_an_index_from_a_cluster_whose_clock_was_ahead(self) -> None:
         source = self.create_cluster()

@@ -103,6 +103,13 @@ pub trait SnapshotService: Send + Sync {
         repository_name: &str,
     ) -> Result<Vec<SnapshotDescription>>;
 
+    /// Returns, by name, the ids of the running and failed snapshots that this cluster has deleted within a day, unless it
+    /// has used the name again.
+    async fn list_discarded_snapshots(
+        &self,
+        repository_name: &str,
+    ) -> Result<BTreeMap<String, u64>>;
+
     /// Returns the snapshots in the order of their start.
     async fn list_snapshots(&self, repository_name: &str) -> Result<Vec<SnapshotDescription>>;
 

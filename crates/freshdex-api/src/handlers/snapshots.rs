@@ -6,7 +6,7 @@ use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::snapshot::SnapshotDescription;
 use freshdex_core::source_filter::matches_wildcard;
-use freshdex_core::{Error, Result};
+use freshdex_core::{Error, ErrorKind, Result};
 use http::StatusCode;
 use serde_json::{Value, json};
 
@@ -230,6 +230,35 @@ async fn get_snapshots(
     Ok(create_json_response(&json!({"snapshots": snapshots})))
 }
 
+/// Returns `snapshots` without those of other clusters that `patterns` select only by the name of a snapshot that this
+/// cluster has deleted. Such a name counts as missing, because the request may be a repetition of that deletion.
+async fn exclude_repeated_names(
+    request: &Request<'_>,
+    repository_name: &str,
+    patterns: &[&str],
+    mut snapshots: Vec<SnapshotDescription>,
+) -> Result<Vec<SnapshotDescription>, ApiError> {
+    let service = request.api.service.get_snapshot_service()?;
+    let discarded_ids = service.list_discarded_snapshots(repository_name).await?;
+    let is_excluded = |snapshot: &mut SnapshotDescription| {
+        let is_wildcard_match =
+            |pattern: &&str| pattern.contains('*') && matches_wildcard(pattern, &snapshot.name);
+        (discarded_ids.get(&snapshot.name)).is_some_and(|id| *id != snapshot.id)
+            && !patterns.iter().any(is_wildcard_match)
+    };
+    let excluded = Vec::from_iter(snapshots.extract_if(.., is_excluded));
+    if let Some(SnapshotDescription { name, .. }) = excluded.first()
+        && !request.parameters.get_flag("ignore_unavailable")?
+    {
+        let message = format!(
+            "this cluster's snapshot [{repository_name}:{name}] is already deleted; the one with that name is another \
+             cluster's, which a deletion of [{name}*] includes"
+        );
+        return Err(Error::new(ErrorKind::SnapshotNotFound, message).into());
+    }
+    Ok(snapshots)
+}
+
 async fn delete_snapshots(
     request: &Request<'_>,
     repository_name: &str,
@@ -243,7 +272,9 @@ async fn delete_snapshots(
     let (mut snapshots, patterns) =
         find_cluster_snapshots(request, repository_name, expression).await?;
     if !patterns.is_empty() {
-        snapshots.extend(select_snapshots(request, repository_name, &patterns.join(",")).await?);
+        let stored = select_snapshots(request, repository_name, &patterns.join(",")).await?;
+        snapshots
+            .extend(exclude_repeated_names(request, repository_name, &patterns, stored).await?);
     }
     let snapshot_ids = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.id));
     let service = request.api.service.get_snapshot_service()?;

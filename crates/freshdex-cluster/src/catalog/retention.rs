@@ -28,6 +28,9 @@ const MIN_POINT_INTERVAL: Duration = Duration::from_secs(30);
 const STEPS_PER_WINDOW: u32 = 8;
 const MIN_STEP: Duration = Duration::from_secs(2);
 const MAX_STEP: Duration = Duration::from_mins(1);
+const MAX_DISCARDED_SNAPSHOT_COUNT: usize = 100;
+/// For this long, a deletion of the same name counts as a repetition.
+const DISCARDED_SNAPSHOT_RETENTION: Duration = Duration::from_hours(24);
 
 /// Empty below cluster version 4.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +65,24 @@ pub(crate) struct Deletions {
     pub pending: BTreeMap<u64, Deletion>,
     /// A restore that has read its repository at a lower count may have missed a deletion.
     pub finished_count: u64,
+    /// Oldest first.
+    #[serde(default)]
+    pub discarded_snapshots: Vec<DiscardedSnapshot>,
+}
+
+/// A snapshot that was deleted while it was running or had failed. Another cluster may have stored one with its name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DiscardedSnapshot {
+    pub repository_name: String,
+    pub name: String,
+    pub id: u64,
+    pub deletion_millis: i64,
+}
+
+impl DiscardedSnapshot {
+    pub(crate) fn is_recent(&self, now_millis: i64) -> bool {
+        now_millis - self.deletion_millis < DISCARDED_SNAPSHOT_RETENTION.as_millis() as i64
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -231,20 +252,41 @@ impl Retention {
         (self.repositories.get(name)).ok_or_else(|| Error::repository_not_found(name))
     }
 
+    /// Returns whether the snapshots of the repository `name` stay in the cluster's store. That of a clone has no repository.
+    pub(crate) fn is_store_repository(&self, name: Option<&str>) -> bool {
+        (name.and_then(|name| self.repositories.get(name)))
+            .is_some_and(|repository| repository.location.is_none())
+    }
+
     pub(crate) fn list_snapshots(&self, repository_name: &str) -> impl Iterator<Item = &Snapshot> {
         (self.snapshots.values())
             .filter(move |snapshot| snapshot.repository_name.as_deref() == Some(repository_name))
     }
 
     /// Removes the running and failed snapshots that `deletion` names, except those of a repository at another URL.
-    pub(crate) fn remove_deleted_snapshots(&mut self, deletion: &Deletion) {
-        self.snapshots.retain(|id, snapshot| {
+    pub(crate) fn remove_deleted_snapshots(&mut self, deletion: &Deletion, now_millis: i64) {
+        let is_deleted = |id: &u64, snapshot: &mut Snapshot| {
             let location = (snapshot.repository_name.as_ref())
                 .and_then(|name| self.repositories.get(name)?.location.as_ref());
-            !deletion.snapshot_ids.contains(id)
-                || location
-                    .is_some_and(|other| !is_same_repository(&other.url, &deletion.location.url))
-        });
+            deletion.snapshot_ids.contains(id)
+                && location
+                    .is_none_or(|other| is_same_repository(&other.url, &deletion.location.url))
+        };
+        let discarded = &mut self.deletions.discarded_snapshots;
+        discarded.retain(|other| other.is_recent(now_millis));
+        for (id, snapshot) in self.snapshots.extract_if(.., is_deleted) {
+            discarded.extend(
+                snapshot
+                    .repository_name
+                    .map(|repository_name| DiscardedSnapshot {
+                        repository_name,
+                        name: snapshot.description.name,
+                        id,
+                        deletion_millis: now_millis,
+                    }),
+            );
+        }
+        discarded.drain(..discarded.len().saturating_sub(MAX_DISCARDED_SNAPSHOT_COUNT));
     }
 
     pub(crate) fn find_window(&self, index_id: IndexId) -> Option<&Window> {

@@ -15,7 +15,8 @@ use crate::catalog::retention::{
 };
 use crate::rpc::Context;
 
-/// They bound the catalog and the restore points of a manifest.
+/// They bound the catalog and the restore points of a manifest. The snapshots that stay in the store are counted apart from
+/// the others, so that they prevent no backup or clone.
 const MAX_SNAPSHOT_COUNT: usize = 500;
 const MAX_REPOSITORY_COUNT: usize = 100;
 
@@ -93,8 +94,9 @@ impl Coordinator {
             RetentionChange::StartDeletion(deletion) => {
                 (self.state)
                     .check_snapshots_unused(&deletion.location.url, &deletion.snapshot_ids)?;
+                let now_millis = self.get_wall_millis();
                 let retention = self.edit_retention();
-                retention.remove_deleted_snapshots(&deletion);
+                retention.remove_deleted_snapshots(&deletion, now_millis);
                 retention.deletions.pending.insert(token, deletion);
             }
             RetentionChange::FinishDeletion(start_token) => {
@@ -189,9 +191,18 @@ impl Coordinator {
                 return Err(Error::snapshot_exists(&description.name));
             }
         }
-        if retention.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        let stays_in_store = retention.is_store_repository(repository_name.as_deref());
+        let is_same_kind = |other: &&Snapshot| {
+            retention.is_store_repository(other.repository_name.as_deref()) == stays_in_store
+        };
+        if retention.snapshots.values().filter(is_same_kind).count() >= MAX_SNAPSHOT_COUNT {
+            let kind = if stays_in_store {
+                ""
+            } else {
+                "running or failed "
+            };
             return Err(Error::invalid_request(format!(
-                "the cluster's store has its limit of {MAX_SNAPSHOT_COUNT} snapshots"
+                "the cluster's store has its limit of {MAX_SNAPSHOT_COUNT} {kind}snapshots"
             )));
         }
         let mut pins = BTreeMap::new();
@@ -212,6 +223,10 @@ impl Coordinator {
         for index_id in pins.keys() {
             self.retain_index(*index_id);
         }
+        (self.edit_retention().deletions.discarded_snapshots).retain(|other| {
+            (Some(&other.repository_name), &other.name)
+                != (repository_name.as_ref(), &description.name)
+        });
         description.start_millis = self.get_wall_millis();
         let snapshot = Snapshot {
             repository_name,

@@ -156,9 +156,8 @@ impl Gateway {
             Ok((index, timestamp))
         };
         // A copy into another bucket reads the files, and a clone opens them.
-        let stays_in_store = (snapshot.repository_name.as_ref())
-            .and_then(|name| state.retention.repositories.get(name))
-            .is_some_and(|repository| repository.location.is_none());
+        let stays_in_store =
+            (state.retention).is_store_repository(snapshot.repository_name.as_deref());
         let prepare_pin = |index: Index| async move {
             let result: Result<(Index, _)> = flush_index(index).await;
             let (index, timestamp) = result?;

@@ -370,6 +370,20 @@ impl SnapshotService for Gateway {
         Ok(snapshots.map(|other| other.description.clone()).collect())
     }
 
+    async fn list_discarded_snapshots(
+        &self,
+        repository_name: &str,
+    ) -> Result<BTreeMap<String, u64>> {
+        let state = self.load_current_state().await?;
+        let now_millis = (self.runtime.get_wall_clock_micros() / 1000) as i64;
+        let snapshots = (state.retention.deletions.discarded_snapshots.iter()).filter(|other| {
+            other.repository_name == repository_name && other.is_recent(now_millis)
+        });
+        Ok(snapshots
+            .map(|other| (other.name.clone(), other.id))
+            .collect())
+    }
+
     async fn list_snapshots(&self, repository_name: &str) -> Result<Vec<SnapshotDescription>> {
         // A snapshot leaves the catalog only once the repository has it.
         let state = self.load_current_state().await?;

@@ -23,6 +23,7 @@ use freshdex_simulation::snapshots::{
 };
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use freshdex_simulation::workload::Workload;
+use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -78,6 +79,30 @@ fn snapshot_and_clone_outlive_the_files_of_their_source() {
         replace_original_files(fixture, &operator).await?;
         operator.clone_index(&original).await?;
         replace_original_files(fixture, &operator).await?;
+        operator.check_all_copies().await
+    });
+}
+
+#[test]
+fn limit_of_snapshots_in_the_store_prevents_no_backup_or_clone() {
+    histories::run_with_operator(1, async |_, operator| {
+        let fill_store = |node: Arc<Node>| async move {
+            let service = node.get_snapshot_service()?;
+            let names = Vec::from_iter((0..501).map(|number| format!("empty-{number}")));
+            let starts = (names.iter())
+                .map(|name| service.start_snapshot(STORE_REPOSITORY, name, &[], None));
+            Ok(join_all(starts).await.iter().flatten().count())
+        };
+        let snapshot_count = operator.call_gateway(fill_store).await?;
+        ensure!(
+            snapshot_count == 500,
+            "the store has {snapshot_count} snapshots"
+        );
+        let original = operator.get_original_name();
+        operator
+            .take_snapshot(EXTERNAL_REPOSITORY, &original)
+            .await?;
+        operator.clone_index(&original).await?;
         operator.check_all_copies().await
     });
 }
