@@ -6,6 +6,7 @@
 
 **Fix.** The coordinator commits an empty batch after a task that it supervises has failed or was cancelled.
 
-**Open.** If the coordinator changes before that batch, the values stay until the next write or delete.
+**Second fix.** If the coordinator changed before that batch, the values stayed until the next write, because only its memory knew that the batch was due. Each coordinator now commits one for every index whose last task was aborted.
+That costs such an index one empty batch per election. `tests/known_issues/test_cancelled_rebuild.py` failed before.
 
 **Test.** `test_writes_resume_after_the_cancellation_of_a_rebuild_on_a_full_cache` in `tests/known_issues/test_open_rebuilds_and_disks.py`.

@@ -4,7 +4,7 @@
 //! The shards' progress is in their logs and the task is in the catalog, so this keeps no state. It runs on the coordinator's
 //! node. That only avoids duplicate work: each action names the version that it applies to.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use freshdex_core::schema::rebuild::{RebuildOutcome, RebuildProgress, UnfitRow};
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::{Index, Service, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, Result, Timestamp};
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join_all, join3, try_join_all};
 
 use super::Gateway;
 use crate::catalog::ShardKey;
@@ -25,6 +25,7 @@ use crate::rpc::Alternative;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+const RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const REDACTION_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Returns the number and the reason of the task of `index`, if a row that it still names has failed it.
@@ -52,22 +53,22 @@ fn has_aborted_rebuild(index: &Index) -> bool {
 
 impl Gateway {
     pub(crate) async fn supervise_rebuilds(self: Arc<Self>) {
-        join(self.advance_rebuilds(), self.redact_failures()).await;
+        join3(
+            self.advance_rebuilds(),
+            self.retire_aborted_fields(),
+            self.redact_failures(),
+        )
+        .await;
     }
 
     /// Removes the key of a deleted row from the reason of a failed task, and the value that an earlier release has put there.
     async fn redact_failures(&self) {
         loop {
             self.runtime.sleep(REDACTION_INTERVAL).await;
-            let state = self.endpoint.state.load_full();
-            let is_responsible = state.coordinator == self.endpoint.member.id
-                && state.get_cluster_version() >= ClusterVersion::V5;
-            let indexes = (state.list_visible_indexes())
-                .take_while(|_| is_responsible)
-                .map(|state| &state.index)
-                .filter(|index| find_unfit_row(index).is_some());
-            let indexes = Vec::from_iter(indexes.cloned());
-            drop(state);
+            if self.endpoint.state.load().get_cluster_version() < ClusterVersion::V5 {
+                continue;
+            }
+            let indexes = self.list_supervised_indexes(|index| find_unfit_row(index).is_some());
             for index in &indexes {
                 let redaction = self.redact_failure(index);
                 if let Some(Err(error)) = self
@@ -107,39 +108,53 @@ impl Gateway {
     }
 
     async fn advance_rebuilds(&self) {
-        // An index stays until its shards have adopted the schema that ends its task.
-        let mut supervised_ids = BTreeSet::new();
         loop {
-            let state = self.endpoint.state.load_full();
-            let is_coordinator = state.coordinator == self.endpoint.member.id;
-            let indexes = (state.list_visible_indexes())
-                .take_while(|_| is_coordinator)
-                .map(|state| &state.index)
-                .filter(|index| {
-                    has_running_rebuild(index)
-                        || (supervised_ids.contains(&index.id) && has_aborted_rebuild(index))
-                });
-            let indexes = Vec::from_iter(indexes.cloned());
-            drop(state);
-            supervised_ids = indexes.iter().map(|index| index.id).collect();
+            let indexes = self.list_supervised_indexes(has_running_rebuild);
             if indexes.is_empty() {
                 self.endpoint.catalog_signal.notified().await;
                 continue;
             }
-            let results = join_all(indexes.iter().map(|index| async move {
-                match has_running_rebuild(index) {
-                    true => self.advance_rebuild(index).await,
-                    false => self.retire_pending_fields(index).await,
-                }
-            }));
-            for (index, result) in indexes.iter().zip(results.await) {
-                match result {
-                    Ok(()) if has_running_rebuild(index) => {}
-                    Ok(()) => _ = supervised_ids.remove(&index.id),
-                    Err(error) => tracing::debug!(%error, "a rebuild will be checked again"),
-                }
+            let results = join_all(indexes.iter().map(|index| self.advance_rebuild(index))).await;
+            for error in results.into_iter().filter_map(Result::err) {
+                tracing::debug!(%error, "a rebuild will be checked again");
             }
             self.runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the indexes that satisfy `predicate`, or none unless this node is the coordinator.
+    fn list_supervised_indexes(&self, predicate: impl Fn(&Index) -> bool) -> Vec<Index> {
+        let state = self.endpoint.state.load();
+        let is_coordinator = state.coordinator == self.endpoint.member.id;
+        let indexes = (state.list_visible_indexes())
+            .take_while(|_| is_coordinator)
+            .map(|state| &state.index);
+        indexes.filter(|index| predicate(index)).cloned().collect()
+    }
+
+    /// The catalog does not say whether the shards have adopted the end of a task, so each coordinator ensures it once.
+    async fn retire_aborted_fields(&self) {
+        // By index, the version of the rebuild whose end its shards have adopted.
+        let mut adopted_versions = BTreeMap::new();
+        loop {
+            self.runtime.sleep(RETIREMENT_INTERVAL).await;
+            let get_version = |index: &Index| index.definition.schema.get_last_rebuild_version();
+            let mut indexes = self.list_supervised_indexes(has_aborted_rebuild);
+            adopted_versions.retain(|id, _| indexes.iter().any(|index| index.id == *id));
+            indexes.retain(|index| adopted_versions.get(&index.id) != Some(&get_version(index)));
+            let results = join_all(
+                indexes
+                    .iter()
+                    .map(|index| self.retire_pending_fields(index)),
+            );
+            for (index, result) in indexes.iter().zip(results.await) {
+                match result {
+                    Ok(()) => _ = adopted_versions.insert(index.id, get_version(index)),
+                    Err(error) => {
+                        tracing::debug!(%error, "an aborted rebuild will be checked again")
+                    }
+                }
+            }
         }
     }
 

@@ -56,8 +56,13 @@ impl Reclamation {
             return None;
         }
         let mut fold_through = signals.fold_through;
+        let semantics = context.state.get_cluster_version().get_semantics();
+        let is_purging = signals.folded_through < fold_through;
+        if is_purging && let Some(step) = writer.plan_retired_value_removal(semantics) {
+            return Some(step);
+        }
         let is_forced = !writer.is_folded_through(fold_through)
-            || (signals.folded_through < fold_through && writer.is_removing_retired_values());
+            || (is_purging && writer.is_removing_retired_values());
         if !is_forced && applied_through >= fold_through {
             signals.folded_through = fold_through;
         }
@@ -66,7 +71,6 @@ impl Reclamation {
         if !is_forced && !writer.is_folded_through(now) {
             fold_through = now.saturating_sub(storage.shard.get_purge_interval());
         }
-        let semantics = context.state.get_cluster_version().get_semantics();
         let step = writer.plan_maintenance(steady_time, fold_through, semantics)?;
         if is_forced || matches!(step, MaintenanceStep::ExpireDeletes { .. }) {
             return Some(step);

@@ -29,7 +29,7 @@ use crate::stored::DeltaHeader;
 const EXPIRY_DELAY: Duration = Duration::from_secs(5);
 /// These limits keep a step near 10 ms.
 const MAX_EXPIRY_COUNT: u32 = 1 << 15;
-const MAX_WRITTEN_BYTES: u32 = 1 << 20;
+pub(super) const MAX_WRITTEN_BYTES: u32 = 1 << 20;
 /// The steps of a rebuild follow each other without a pause, so each delays writes less.
 const MAX_REBUILT_BYTES: u32 = 128 << 10;
 const MAX_SCANNED_ROW_COUNT: u32 = 1 << 20;
@@ -60,6 +60,8 @@ pub enum MaintenanceStep {
     RepairRowsV5 { max_bytes: u32 },
     /// Indexes the dates again that may be years, in the rows from `first_row_id` on.
     RepairYears { first_row_id: RowId, max_bytes: u32 },
+    /// Removes the values of retired fields from the rows from `first_row_id` on, and does not advance a running rebuild.
+    RemoveRetiredValues { first_row_id: RowId, max_bytes: u32 },
 }
 
 impl MaintenanceStep {
@@ -72,9 +74,10 @@ impl MaintenanceStep {
                 SemanticsVersion::V3
             }
             Self::MoveRowsV4 { .. } => SemanticsVersion::V4,
-            Self::MoveRowsV5 { .. } | Self::RepairRowsV5 { .. } | Self::RepairYears { .. } => {
-                SemanticsVersion::V5
-            }
+            Self::MoveRowsV5 { .. }
+            | Self::RepairRowsV5 { .. }
+            | Self::RepairYears { .. }
+            | Self::RemoveRetiredValues { .. } => SemanticsVersion::V5,
         }
     }
 }
@@ -167,6 +170,13 @@ impl ShardWriter {
                     first_row_id,
                     max_bytes,
                 } => writer.repair_years(context, first_row_id, max_bytes as usize),
+                MaintenanceStep::RemoveRetiredValues {
+                    first_row_id,
+                    max_bytes,
+                } => {
+                    writer.remove_retired_values(context, first_row_id, max_bytes as usize);
+                    Ok(())
+                }
                 MaintenanceStep::MoveRows { max_bytes }
                 | MaintenanceStep::MoveRowsV3 { max_bytes }
                 | MaintenanceStep::MoveRowsV4 { max_bytes }
@@ -327,6 +337,9 @@ impl ShardWriter {
         let row_id = self.rows.directory.allocate_row();
         if old_row_id >= self.repair_cursor {
             self.rewind_repair(row_id);
+        }
+        if old_row_id >= self.retired_cursor {
+            self.retired_cursor = self.retired_cursor.min(row_id);
         }
         if old_row_id >= self.year_cursor {
             self.year_cursor = self.year_cursor.min(row_id);

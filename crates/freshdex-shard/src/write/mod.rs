@@ -140,6 +140,8 @@ pub struct ShardWriter {
     repair_cursor: RowId,
     /// See [`FlushPoint::year_cursor`].
     year_cursor: RowId,
+    /// The rows below it have no value of a retired field. It is not stored, so a restart repeats that scan.
+    retired_cursor: RowId,
     /// Why the last step of the repair pass has stopped at its cursor.
     rebuild_failure: Option<String>,
     /// Whether the last step that moved rows has left more to move.
@@ -183,6 +185,7 @@ impl ShardWriter {
             fold: flushed.fold,
             repair_cursor: flushed.repair_cursor,
             year_cursor: flushed.year_cursor,
+            retired_cursor: 0,
             rebuild_failure: None,
             is_moving: false,
             rebuild: None,

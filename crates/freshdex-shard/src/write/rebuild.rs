@@ -17,6 +17,8 @@ use freshdex_core::{FieldId, Result, RowId};
 use freshdex_row::find_mapped_member;
 
 use super::change::RowChange;
+use super::maintenance::{MAX_WRITTEN_BYTES, MaintenanceStep, ROW_OVERHEAD_BYTES};
+use super::repair::REPAIR_END;
 use super::stored_row::StoredRow;
 use super::upgrade::sort_members;
 use super::{BatchContext, ShardWriter};
@@ -43,6 +45,60 @@ impl ShardWriter {
     pub fn is_removing_retired_values(&self) -> bool {
         let rebuild = &self.context.directory.layout.rebuild;
         !rebuild.is_running && !rebuild.retired_fields.is_empty() && self.needs_repair()
+    }
+
+    /// Returns the next step that removes the values of retired fields, if the pass that would do so is a running rebuild's.
+    pub fn plan_retired_value_removal(
+        &self,
+        semantics: SemanticsVersion,
+    ) -> Option<MaintenanceStep> {
+        let is_due = semantics >= SemanticsVersion::V5
+            && self.is_filling_pending_fields()
+            && !self
+                .context
+                .directory
+                .layout
+                .rebuild
+                .retired_fields
+                .is_empty()
+            && self.retired_cursor != REPAIR_END;
+        is_due.then_some(MaintenanceStep::RemoveRetiredValues {
+            first_row_id: self.retired_cursor,
+            max_bytes: MAX_WRITTEN_BYTES,
+        })
+    }
+
+    pub(super) fn remove_retired_values(
+        &mut self,
+        context: BatchContext<'_>,
+        first_row_id: RowId,
+        max_bytes: usize,
+    ) {
+        let row_id_bound = self.rows.directory.get_used_row_id_bound();
+        let (mut row_id, mut processed_bytes) = (first_row_id, 0);
+        while row_id < row_id_bound && processed_bytes < max_bytes {
+            processed_bytes += ROW_OVERHEAD_BYTES;
+            let view = self.rows.directory.get_view();
+            if view.read_stamp(STATE_COLUMN, row_id).is_present() {
+                let (arena, mut payloads) = (Bump::new(), Vec::new());
+                let mut change = RowChange::new(context.semantics, &mut payloads);
+                change.add_retired_fields(
+                    &StoredRow::new(context, view, Some(row_id), &arena),
+                    row_id,
+                );
+                if !change.fields.is_empty() {
+                    processed_bytes += self.commit_maintenance(context.layout, row_id, &change);
+                }
+            }
+            row_id += 1;
+        }
+        if self.retired_cursor >= first_row_id {
+            self.retired_cursor = if row_id < row_id_bound {
+                row_id
+            } else {
+                REPAIR_END
+            };
+        }
     }
 
     fn reports_progress(&self) -> bool {
@@ -128,10 +184,7 @@ impl ShardWriter {
             let members = sort_members(&row, &members);
             change.evaluate_rebuild(&mut row, &members, false, &[])?;
         } else {
-            let field_ids = rebuild.retired_fields.iter().copied();
-            change
-                .fields
-                .extend(field_ids.filter(|&id| has_value(&row, row_id, id)));
+            change.add_retired_fields(&row, row_id);
             if change.fields.is_empty() {
                 return Ok(Some(0));
             }
@@ -168,6 +221,12 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
 }
 
 impl<'a> RowChange<'a> {
+    /// Adds the retired fields in which `row` has a value, which removes those values.
+    fn add_retired_fields(&mut self, row: &StoredRow<'_, '_>, row_id: RowId) {
+        let field_ids = row.context.layout.rebuild.retired_fields.iter().copied();
+        (self.fields).extend(field_ids.filter(|&id| has_value(row, row_id, id)));
+    }
+
     /// Replaces `row` by its own `members`, and writes only the payloads that differ. The live fields `renewed_ids` are
     /// exempt from [`Self::keeps_live_fields`].
     pub(super) fn evaluate_rebuild(

@@ -54,7 +54,11 @@ impl ShardWriter {
         let changes = &self.context.definition.schema.changes[self.schema.version as usize..];
         self.schema.record_changes(changes, self.version);
         if changes.iter().any(|change| change.replacement.is_some()) {
-            (self.repair_cursor, self.rebuild_failure) = (0, None);
+            (
+                self.repair_cursor,
+                self.retired_cursor,
+                self.rebuild_failure,
+            ) = (0, 0, None);
         }
         self.schema.version = version;
         *self.shard.schema_point.lock() = self.schema;

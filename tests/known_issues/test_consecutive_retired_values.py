@@ -3,7 +3,7 @@
 import time
 
 from cluster_harness import Cluster, ClusterTest, SetupError, load_concurrent_tests, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 load_tests = load_concurrent_tests
@@ -40,7 +40,6 @@ class RetiredValueTest(ClusterTest):
         poll_result(lambda: not cluster.store.find_text(SECRET, directory), COLLECTION_TIMEOUT_SECONDS, 2)
         return cluster.store.find_text(SECRET, directory)
 
-    @expect_failure
     def test_purge_removes_replaced_value_during_the_next_rebuild(self) -> None:
         check_promise(self.find_replaced_value(starts_second_rebuild=True), [])
 
