@@ -142,3 +142,15 @@ class SnapshotJobTest(ClusterTest):
         poll_result(lambda: cluster.store.list_objects("backups/snapshots/"), 10)
         poll_result(lambda: not cluster.store.list_objects("backups/snapshots/"), 130, 2)
         check_promise(cluster.store.list_objects("backups/snapshots/"), {})
+
+    def test_flush_and_snapshot_end_if_the_manifest_is_missing(self) -> None:
+        cluster = self.start_source()
+        cluster.store.remove_objects([f"{self.directory}0/manifest"])
+        cluster.fetch_json("PUT", SNAPSHOT_PATH)
+        cluster.write_rows("shop", [100])
+        check_promise(cluster.send_request("POST", "/shop/_flush", timeout_seconds=60).status, 429)
+
+        def has_failed() -> bool:
+            return "manifest is missing" in cluster.fetch_json("GET", SNAPSHOT_PATH)["snapshots"][0].get("reason", "")
+
+        check_promise(poll_result(has_failed, FAILURE_TIMEOUT_SECONDS + 30), True)

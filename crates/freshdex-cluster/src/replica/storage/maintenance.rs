@@ -586,7 +586,12 @@ impl Maintainer<'_> {
             Ok(index) => ManifestObject::new(&store, &index, storage.key),
             Err(_) => storage.manifest_object.clone(),
         };
-        let replace_manifest = || manifest_object.replace_manifest(committed, &value);
+        // A missing or corrupt manifest needs an operator, so the requests that wait for this commit must end.
+        let record_failure = self.create_denial_observer(JobType::ManifestCommit);
+        let replace_manifest = || async {
+            let result = manifest_object.replace_manifest(committed, &value).await;
+            result.inspect_err(|error| record_failure(error.message.clone()))
+        };
         let replaced = self.events.retry_operation(replace_manifest).await;
         (storage.signals.lock().job_failures).remove_failure(JobType::ManifestCommit);
         *committed = replaced.ok_or(ReplicaEvent::Fenced)?;
