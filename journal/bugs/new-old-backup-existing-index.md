@@ -8,10 +8,13 @@
 
 **Test.** `test_backup_fits_an_existing_index_with_its_mapping` in `tests/known_issues/test_old_backups.py` failed before the fix.
 
-**Open.** In three cases, the restored index holds the row but answers a write of the same document with 400. Each has an expected failure in that file, and no fix was attempted.
+**Three more cases.** The restored index held the row, but answered a write of the same document with 400.
 
-- The object repeats `dynamic: strict`, which 0.1.0 ignored.
-- A later release exported the 0.1.0 cluster, so the file has format version 2.
-- The row has a scalar for the object, which semantics version 3 [refuses](new-remaining-small-differences.md).
+- The object repeats `dynamic: strict`, which 0.1.0 ignored. It is now relaxed too, also in the upgrade of a store. `test_explicitly_strict_object_accepts_its_document` was an expected failure.
+- A later release exported the 0.1.0 cluster, so the file has format version 2. The command now relaxes the mapping if the node is of 0.1.0 (`test_object_of_a_current_export_of_an_old_cluster_accepts_its_document`, which failed before).
+  **Open** for the files that 0.2.0 or 0.3.0 has written. Such a file equals the export of an index that became strict after its rows, whose restore must refuse the write. No rule serves both.
+- **Open:** the row has a scalar for the object, which semantics version 3 [refuses](new-remaining-small-differences.md) as OpenSearch does, also after an upgrade in place. Only `enabled: false` would accept it, and that would keep the object from ever getting fields. No fix was built.
+
+Each open case has an expected failure in that file.
 
 **Cost.** Import validates each row of a backup of format version 1 twice.

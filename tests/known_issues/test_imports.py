@@ -6,11 +6,9 @@ import queue
 import socket
 import subprocess
 import tempfile
-import threading
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from decimal import Decimal
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -18,8 +16,9 @@ import pyarrow
 import pyarrow.parquet
 
 from expected_failure import check_promise
+from node_proxy import ProxyHandler, run_proxy
 from node_test_case import SharedNodeTestCase, list_ids
-from servers import REQUEST_TIMEOUT_SECONDS, Connection, Json
+from servers import REQUEST_TIMEOUT_SECONDS, Json
 
 DELIVERY_ATTEMPT_COUNT = 10
 
@@ -32,7 +31,7 @@ def run_holding_proxy(node_url: str, held_requests: queue.Queue[bytes]) -> Itera
     kernel would retransmit: the request, or nothing after a reset.
     """
 
-    class Handler(BaseHTTPRequestHandler):
+    class Handler(ProxyHandler):
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if "/_bulk" in self.path:
@@ -44,20 +43,26 @@ def run_holding_proxy(node_url: str, held_requests: queue.Queue[bytes]) -> Itera
                 except ConnectionResetError:
                     held_requests.put(b"")
                 return
-            with closing(Connection(node_url)) as connection:
-                status, content = connection.exchange_bytes(self.command, self.path, body or None)
-            self.send_response_only(status)
-            self.end_headers()
-            self.wfile.write(content)
+            self.forward_body(node_url, body)
 
-        do_GET = do_HEAD = do_POST = do_PUT = forward_request
+    with run_proxy(Handler) as url:
+        yield url
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+
+@contextmanager
+def run_limiting_proxy(node_url: str, max_bulk_bytes: int) -> Iterator[str]:
+    """Yields the URL of a proxy that answers a bulk above `max_bulk_bytes` with 413."""
+
+    class Handler(ProxyHandler):
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if "/_bulk" in self.path and len(body) > max_bulk_bytes:
+                self.send_content(413, b"request too large")
+            else:
+                self.forward_body(node_url, body)
+
+    with run_proxy(Handler) as url:
+        yield url
 
 
 class ImportTest(SharedNodeTestCase):
@@ -117,6 +122,17 @@ class ImportTest(SharedNodeTestCase):
             self.deliver_request(request)
             self.require_success("POST", "/shop/_doc", {})
             check_promise(self.require_success("GET", "/shop/_source/0")["price"], 80)
+
+    def test_max_errors_skips_a_row_that_exceeds_the_request_limit(self) -> None:
+        self.require_success("PUT", "/shop", {"mappings": {"dynamic": False}})
+        path = self.write_file("rows.jsonl", [{"id": key, "text": "x" * (1000 * (key == 4))} for key in range(10)])
+        with run_limiting_proxy(self.node.url, 1000) as url:
+            results = [
+                subprocess.run(self.create_command(url, [flag, path]), check=False, capture_output=True, text=True)
+                for flag in ("--max-errors=0", "--max-errors=1")
+            ]
+        check_promise([(result.returncode, "413" in result.stderr) for result in results], [(1, True), (0, True)])
+        check_promise(self.require_success("GET", "/shop/_count")["count"], 9)
 
     def test_import_keeps_digits_of_decimal_list(self) -> None:
         amounts = [Decimal("1234567.89") + 10_000_000 * month for month in range(12)]

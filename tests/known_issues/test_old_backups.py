@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 from expected_failure import check_promise, expect_failure
+from node_proxy import ProxyHandler, run_proxy
 from servers import Connection, Json, Request, run_freshdex
 
 DOCUMENT = {"attributes": {"color": "red"}}
@@ -71,7 +72,6 @@ class OldBackupTest(unittest.TestCase):
         self.create_index("restored", {"type": "object"})
         self.run_command("import", "restored", expected_exit_code=1)
 
-    @expect_failure
     def test_explicitly_strict_object_accepts_its_document(self) -> None:
         self.write_backup({"type": "object", "dynamic": "strict"}, DOCUMENT, 1)
         check_promise(self.restore_and_rewrite(DOCUMENT), 200)
@@ -81,7 +81,25 @@ class OldBackupTest(unittest.TestCase):
         self.write_backup({"type": "object"}, {"attributes": 5}, 1)
         check_promise(self.restore_and_rewrite({"attributes": 5}), 200)
 
-    @expect_failure
     def test_object_of_a_current_export_of_an_old_cluster_accepts_its_document(self) -> None:
+        node_url = self.url
+
+        class Handler(ProxyHandler):
+            """Omits `has_lenient_dates`, as release 0.1.0 does."""
+
+            def forward_request(self) -> None:
+                self.forward_body(node_url, self.rfile.read(int(self.headers.get("Content-Length", 0))))
+
+            def send_content(self, status: int, content: bytes) -> None:
+                super().send_content(status, content.replace(b',"has_lenient_dates":false', b""))
+
+        with run_proxy(Handler) as self.url:
+            self.write_backup({"type": "object"}, DOCUMENT, 2)
+        self.url = node_url
+        self.assertEqual(self.restore_and_rewrite(DOCUMENT), 200)
+
+    @expect_failure
+    def test_object_of_an_earlier_export_of_an_old_cluster_accepts_its_document(self) -> None:
+        """The file equals an export of a later cluster whose row precedes `dynamic: strict`."""
         self.write_backup({"type": "object"}, DOCUMENT, 2)
         check_promise(self.restore_and_rewrite(DOCUMENT), 200)

@@ -8,9 +8,15 @@ import pyarrow.parquet
 
 from cluster_harness import (
     ENVIRONMENT,
+    MANUAL_FLUSH,
+    NO_RESPONSE,
     Cluster,
     ClusterTest,
+    SetupError,
+    create_bulk,
     load_concurrent_tests,
+    poll_result,
+    repeat_test,
     require_result,
 )
 from expected_failure import check_promise, expect_failure
@@ -48,8 +54,21 @@ def sum_numbers(value: Json) -> int:
 
 
 class ExportTest(ClusterTest):
-    def check_partial_export(self, damage_shard: Callable[[Cluster, str], object], restart_count: int = 1) -> None:
-        cluster = self.start_cluster()
+    def check_partial_export(
+        self, damage_shard: Callable[[Cluster, str], object], restart_count: int = 1, has_undecided_batch: bool = False
+    ) -> None:
+        cluster = self.create_cluster(*[MANUAL_FLUSH] * has_undecided_batch)
+        is_writing, is_killed = self.create_event(), self.create_event()
+
+        def delay_log(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
+            if method == "PUT" and "/0/wal/" in path and is_writing.is_set() and not is_killed.is_set():
+                is_killed.wait()
+                raise ConnectionResetError
+            return forward_request()
+
+        if has_undecided_batch:
+            cluster.intercept_requests(delay_log)
+        cluster.start_nodes()
         directory, path = cluster.create_index("shop", 3), cluster.store.directory / "shop.parquet"
         cluster.write_rows("shop", range(90))
         cluster.fetch_json("POST", "/shop/_forcemerge")
@@ -59,8 +78,13 @@ class ExportTest(ClusterTest):
             return counts if sum(counts) == 90 else None
 
         intact_count = sum(require_result(list_row_counts, "90 rows in the shards")[1:])
+        if has_undecided_batch:
+            is_writing.set()
+            if cluster.send_request("POST", "/shop/_bulk", create_bulk(range(90), {}), 0, 3).status != NO_RESPONSE:
+                raise SetupError("expected a bulk that waits for the log of shard 0")
         for restart_number in range(restart_count):
             cluster.kill_nodes()
+            is_killed.set()
             if restart_number == 0:
                 damage_shard(cluster, f"{directory}0/")
             cluster.restart_nodes()
@@ -86,6 +110,13 @@ class ExportTest(ClusterTest):
             cluster.store.remove_objects(cluster.store.list_objects(directory))
 
         self.check_partial_export(remove_directory, restart_count=2)
+
+    @expect_failure
+    @repeat_test
+    def test_export_has_the_shards_with_an_undecided_batch(self) -> None:
+        self.check_partial_export(
+            lambda cluster, directory: cluster.store.remove_objects([f"{directory}manifest"]), has_undecided_batch=True
+        )
 
     def check_round_trip(self, settings: Json, mappings: Json, row: Json, mapping_change: Json = None) -> None:
         cluster = self.start_cluster()
@@ -122,6 +153,42 @@ class ExportTest(ClusterTest):
 
 
 class RestoreTest(ClusterTest):
+    @expect_failure
+    def test_recoveries_list_the_copy_from_a_repository(self) -> None:
+        cluster, is_copying, is_finished = self.create_cluster(), self.create_event(), self.create_event()
+
+        def delay_files(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
+            if method == "GET" and path.startswith("/backups/") and "/files/" in path:
+                is_copying.set()
+                is_finished.wait()
+            return forward_request()
+
+        cluster.intercept_requests(delay_files)
+        cluster.start_nodes()
+        cluster.create_index("shop")
+        cluster.write_rows("shop", range(100))
+        cluster.register_repository()
+        cluster.create_snapshot()
+        cluster.restore_snapshot()
+        require_result(is_copying.is_set, "a GET of a table file in the repository")
+        check_promise(len(poll_result(lambda: cluster.fetch_json("GET", "/_cat/recovery?format=json"), 5)), 1)
+
+    @expect_failure
+    def test_owner_uploads_a_corrupt_table_file_again(self) -> None:
+        cluster = self.start_cluster(MANUAL_FLUSH)
+        directory = cluster.create_index("shop")
+        cluster.write_rows("shop", range(100))
+        cluster.fetch_json("POST", "/shop/_forcemerge")
+        manifest, paths = (
+            cluster.store.get_object(f"{directory}0/manifest"),
+            cluster.store.list_objects(directory, "/files/"),
+        )
+        cluster.store.corrupt_objects(path for path in paths if path.split("/")[-2].encode() in manifest)
+        cluster.start_node(1)
+        cluster.fetch_json("PUT", "/shop/_settings", {"number_of_replicas": 1})
+        cluster.wait_for_reason("corrupt")
+        check_promise(poll_result(cluster.is_green, 30), True)
+
     def test_inspect_checks_the_snapshot_of_a_deleted_index(self) -> None:
         cluster = self.start_cluster()
         directory = cluster.create_index("shop")

@@ -54,7 +54,7 @@ impl IndexBody {
     }
 
     /// Returns a body whose objects accept the members that they did in format version 1.
-    fn relax_empty_objects(&self) -> Result<Self> {
+    pub fn relax_empty_objects(&self) -> Result<Self> {
         let mut mappings = JsonValue::parse_text(self.mappings.get())?;
         // An invalid mapping is reported where it is used.
         if let Ok(mut schema) = self.parse_schema() {

@@ -12,8 +12,8 @@
 ## Open
 
 - If a shard has a repair marker, the other shards' takeovers wait, and the export fails (`test_export_skips_a_shard_with_a_repair_marker`).
-- An intact shard with an undecided batch of a shard without a manifest or log serves nothing, and the export names it as missing. This follows a crash under load.
+- An intact shard with an undecided batch of a shard without a manifest or log serves nothing, and the export names it as missing. This follows a crash under load (`test_export_has_the_shards_with_an_undecided_batch`).
 
 Both need a replay that seals nothing: each intact shard reports the timestamp before its first batch without an outcome, and all are pinned at the lowest one.
-The export would have to record that timestamp, because it can lack the writes that were acknowledged after it. This was not attempted.
+The export would have to record that timestamp, because it can lack the writes that were acknowledged after it. This was not attempted: it is a new role of a replica. Letting the other shards take over beside a marker is no alternative, because that seals logs whose lost segments the operator may still put back.
 Counting a batch as committed if all intact participants have prepared it is wrong: the red shard may have refused it, and its commit timestamp is unknown.

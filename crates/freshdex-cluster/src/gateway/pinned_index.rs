@@ -18,7 +18,7 @@ use super::neighbor_cache::NeighborCache;
 use super::scatter::ReadPlan;
 use super::scroll::ShardScroll;
 use super::stale_reads::Freshness;
-use crate::catalog::{NodeDescriptor, NodeId};
+use crate::catalog::{NodeDescriptor, NodeId, ShardKey};
 use crate::coordinator::view::View;
 use crate::replica::export::{ExportReply, ExportRequest};
 use crate::replica::pins::{IDLE_TIMEOUT, PinId};
@@ -79,13 +79,30 @@ impl Gateway {
                 .collect();
             // A shard without an owner since the election keeps the index from getting a read timestamp. No write has
             // then been acknowledged in this term, and no earlier one above its start.
-            let term_start =
-                (routes.is_some() && !shard_ids.is_empty()).then_some(view.publication.term_start);
-            let timestamp = (view.publication.find_read_timestamp(index.id)).or(term_start);
+            let timestamp = (view.publication.find_read_timestamp(index.id)).or_else(|| {
+                let restore_start = self.find_restore_start(index, &shard_ids);
+                (routes.is_some() && !shard_ids.is_empty())
+                    .then_some(view.publication.term_start.max(restore_start))
+            });
             self.attempt_pin(view, index, timestamp, shard_ids, true)
         };
         self.retry_while_unavailable(|| self.read_with_view(index, Freshness::Required, attempt))
             .await
+    }
+
+    /// Returns the timestamp from which `shard_ids` have snapshots if the restore of `index` is unfinished, and otherwise
+    /// zero. Such an index has had no write, and its shards start at their source's timestamp, which can be in this term.
+    fn find_restore_start(&self, index: &Index, shard_ids: &[ShardId]) -> Timestamp {
+        let state = self.endpoint.state.load();
+        let placements = shard_ids.iter().filter_map(|&shard_id| {
+            state.find_placement(ShardKey {
+                index_id: index.id,
+                shard_id,
+            })
+        });
+        let start_micros = placements.map(|placement| placement.start_micros).max();
+        (state.retention.find_restore(index.id).and(start_micros))
+            .map_or(Timestamp::ZERO, Timestamp::end_of_micros)
     }
 
     async fn attempt_pin(

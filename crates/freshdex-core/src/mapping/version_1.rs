@@ -57,7 +57,7 @@ fn complete_definition(definition: &mut IndexDefinition) -> Result<()> {
     Ok(())
 }
 
-/// In format version 1, `dynamic: strict` did not apply within a top-level object without fields.
+/// In format version 1, `dynamic: strict` did not apply within a top-level object without fields, even one that stated it.
 pub fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
     if schema.get_root_dynamic() != Dynamic::Strict {
         return;
@@ -70,11 +70,9 @@ pub fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
         .iter()
         .filter(|member| member.inputs.is_empty())
     {
-        if let Some(object) = schema
-            .objects
-            .get_mut(&member.name)
-            .filter(|object| object.is_enabled && object.dynamic.is_none())
-            && let Some(mapping) = properties.find_member_mut(&member.name)
+        if let Some(object) = schema.objects.get_mut(&member.name).filter(|object| {
+            object.is_enabled && matches!(object.dynamic, None | Some(Dynamic::Strict))
+        }) && let Some(mapping) = properties.find_member_mut(&member.name)
         {
             object.dynamic = Some(Dynamic::False);
             *mapping.get_or_insert_member("dynamic", JsonValue::Null) =

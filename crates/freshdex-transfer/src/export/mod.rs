@@ -136,11 +136,15 @@ async fn write_export(
     if let Some(settings) = settings.get_mut("index").and_then(Value::as_object_mut) {
         settings.retain(|name, _| !["provided_name", "uuid"].contains(&name.as_str()));
     }
-    let index = IndexBody {
+    let mut index = IndexBody {
         settings: to_raw_value(&settings)?,
         mappings,
     }
     .remove_index_phrases()?;
+    // Only release 0.1.0 omits this member.
+    if has_lenient_dates.is_none() {
+        index = index.relax_empty_objects()?;
+    }
     let metadata = ExportMetadata {
         format_version: FORMAT_VERSION,
         index,

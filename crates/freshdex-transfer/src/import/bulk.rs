@@ -335,8 +335,14 @@ impl BulkSender {
     /// Returns no items if all have succeeded, and `None` if the request must have fewer rows.
     async fn fetch_outcomes(&self, body: Bytes, row_count: usize) -> Result<Option<Vec<BulkItem>>> {
         let response = self.post_body(body).await?;
-        if response.status == StatusCode::PAYLOAD_TOO_LARGE && row_count > 1 {
-            return Ok(None);
+        if response.status == StatusCode::PAYLOAD_TOO_LARGE {
+            let index = ItemOutcome {
+                status: response.status.as_u16(),
+                error: (response.check_status().err()).map(|error| ItemError {
+                    reason: error.to_string(),
+                }),
+            };
+            return Ok((row_count == 1).then(|| vec![BulkItem { index }]));
         }
         let body = response.check_status()?.body;
         // The flag precedes the items, so the response to a request without errors needs no parse.
@@ -376,9 +382,9 @@ impl BulkSender {
         let total_count = self.imported_row_count.fetch_add(row_count, Relaxed) + row_count;
         self.progress_bar
             .set_message(format_row_rate(&self.progress_bar, total_count));
-        // Any other status refuses a valid row, which `--max-errors` does not cover.
+        // Any other status refuses a row for the state of the cluster, which `--max-errors` does not cover.
         (errors.into_iter()).try_for_each(|(status, error)| {
-            match status == StatusCode::BAD_REQUEST {
+            match status == StatusCode::BAD_REQUEST || status == StatusCode::PAYLOAD_TOO_LARGE {
                 true => self.skip_row(error),
                 false => Err(error),
             }

@@ -3,7 +3,7 @@
 import pyarrow.parquet
 
 from cluster_harness import ClusterTest, SetupError, load_concurrent_tests, repeat_test, require_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -55,7 +55,6 @@ class DamagedRestoreExportTest(ClusterTest):
     def test_export_skips_the_damaged_shard_after_a_restart(self) -> None:
         self.check_partial_export(restarts_node=True)
 
-    @expect_failure
     @repeat_test
     def test_export_skips_the_damaged_shard_of_a_restore(self) -> None:
         self.check_partial_export(restarts_node=False)
