@@ -7,4 +7,4 @@
 - **Rejected:** giving the later span the store's times. The earlier one was never compared with the store, so a wrong store clock could then move a right one.
 - **Tests:** `tests/known_issues/test_released_clock_readings.py`, and the two tests of a `contradicted_span_without_measurement` in `catalog/timeline/tests.rs`.
 - **Cost:** those times are refused, not restored. Spans with a measurement, and histories without a contradiction, convert as before.
-- **Remains:** by the code, a clock that is behind by less than the duration of the preceding unmeasured span still defines the times from its own start on. Its readings equal those of a right clock after a jump of the cluster clock.
+- **Remains:** a clock that is behind by less than the duration of the preceding unmeasured span still defines the times from its own start on. Its readings equal those of a right clock after a jump of the cluster clock, and 0.3.0 has stored no other evidence, so no fix is possible. `known_issue_clock_that_is_behind_by_less_than_a_term_adds_writes_at_cluster_version_4` shows it.

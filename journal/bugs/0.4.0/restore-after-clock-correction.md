@@ -19,4 +19,5 @@ the nearest times that are. With right clocks nothing contradicts, so a wrong st
 
 **Remains.** It needs cluster version 5. A wrong clock that no retained right one contradicts still defines the time: one that is still ahead, or one whose error is shorter than the adjacent outage. Trusting the store there would let a
 wrong store clock alter restores of a cluster with right clocks.
-A node whose wall clock steps backward while its monotonic clock is stopped cannot notice the stop, and can give a write the timestamp of its start. The random simulation found that, and now leaves it out.
+An outage that exceeds the error shows that in `known_issue_clock_that_no_other_contradicts_defines_the_time`. A store whose clock is wrong for the same span leaves the same readings, so no rule restores both exactly.
+[A step backward during a stop](step-backward-hides-stop.md) has its own entry.

@@ -26,13 +26,21 @@ impl ClusterClock {
     }
 
     /// Adds the time for which the monotonic clock has stopped since the last call, if `counts_stops`.
-    pub(crate) fn follow_wall_clock(&mut self, now: Time, wall_micros: u64, counts_stops: bool) {
+    ///
+    /// A step backward hides a simultaneous stop. With `counts_backward_steps`, it therefore counts as a stop of its size,
+    /// which covers every stop of up to half the real step.
+    pub(crate) fn follow_wall_clock(
+        &mut self,
+        now: Time,
+        wall_micros: u64,
+        counts_stops: bool,
+        counts_backward_steps: bool,
+    ) {
         let current = wall_micros as i64 - now.as_micros() as i64;
-        if let Some(previous) = self.wall_offset_micros.replace(current)
-            && counts_stops
-            && current - previous >= MIN_WALL_STEP_MICROS
-        {
-            self.offset_micros += current - previous;
+        let step_micros = current - self.wall_offset_micros.replace(current).unwrap_or(current);
+        let is_counted = counts_stops && (step_micros > 0 || counts_backward_steps);
+        if is_counted && step_micros.abs() >= MIN_WALL_STEP_MICROS {
+            self.offset_micros += step_micros.abs();
         }
     }
 

@@ -156,7 +156,9 @@ impl Context {
         let mut states = decided_state.into_iter().chain([&*self.state]);
         let has_history = states.any(|state| state.retention.wall_clock.has_readings());
         let wall_micros = self.runtime.get_wall_clock_micros();
-        (self.clock).follow_wall_clock(self.now, wall_micros, has_history);
+        // An earlier cluster version does not measure time, and would take the jump for a long term.
+        let has_measured_time = self.state.get_cluster_version() >= ClusterVersion::V5;
+        (self.clock).follow_wall_clock(self.now, wall_micros, has_history, has_measured_time);
     }
 
     pub(crate) fn observe_clock(&mut self, micros: u64) {

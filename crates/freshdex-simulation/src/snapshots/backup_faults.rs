@@ -57,10 +57,6 @@ pub(crate) async fn inject_wall_clock_errors(cluster: Arc<Cluster>, duration: Du
         nodes.retain(|node| node.is_coordinator() || random.draw_bool(0.5));
         tracing::info!(error_seconds, "wall clock error");
         for error_seconds in [error_seconds, 0] {
-            // Only the wall clock shows a stop of the monotonic clock, and a simultaneous step backward would hide that.
-            while nodes.iter().any(|node| node.process.is_paused()) {
-                sleep(Duration::from_millis(200)).await;
-            }
             (nodes.iter()).for_each(|node| node.process.set_wall_clock_error(error_seconds));
             sleep(random.draw_duration(100..4000)).await;
         }

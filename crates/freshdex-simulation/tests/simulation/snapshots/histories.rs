@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freshdex_cluster::Node;
+use freshdex_cluster::{Node, NodeConfig};
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::service::{Index, ShardStatus};
 use freshdex_core::snapshot::HistoryStatus;
 use freshdex_core::{Error, ErrorKind};
-use freshdex_simulation::cluster::{Cluster, NodeHandle};
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::runner::run_long_simulation;
 use freshdex_simulation::snapshots::{Operator, STORE_REPOSITORY, create_target, update_settings};
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use futures::future::{join, join_all};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::fail_catalog_uploads;
 use crate::catalog_versions::find_coordinator;
 use crate::{SECOND, assert_seeds_pass};
 
@@ -25,9 +27,21 @@ pub(super) fn run_with_operator(
     seed_count: u64,
     scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync,
 ) {
+    run_with_configured_operator(seed_count, create_node_config(), scenario);
+}
+
+fn run_with_configured_operator(
+    seed_count: u64,
+    config: NodeConfig,
+    scenario: impl AsyncFn(u64, Operator) -> Result<()> + Sync,
+) {
     assert_seeds_pass(seed_count, |seed| {
         run_long_simulation(seed, async |random| {
-            scenario(seed, Operator::start_synchronized_cluster(random).await?).await
+            scenario(
+                seed,
+                Operator::start_configured_cluster(random, config.clone()).await?,
+            )
+            .await
         })
     });
 }
@@ -95,7 +109,11 @@ fn wall_clock_that_was_slightly_behind_adds_no_later_write() {
 /// Each of `terms` has the outage before it and the error of its clocks, in seconds, and writes for about 4 s.
 /// Checks a restore to every fourth second.
 fn check_restores_across_terms(terms: &[(u32, i64)]) {
-    run_with_operator(2, async |_, operator| {
+    check_configured_restores(terms, create_node_config());
+}
+
+fn check_configured_restores(terms: &[(u32, i64)], config: NodeConfig) {
+    run_with_configured_operator(2, config, async |_, operator| {
         let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
         operator.set_history_retention("1h").await?;
         let mut time = Instant::now() + SECOND;
@@ -137,23 +155,131 @@ fn outage_after_a_clock_that_was_ahead_has_all_earlier_writes() {
     check_restores_across_terms(&[(0, 600), (0, 0), (15, 0)]);
 }
 
+/// The readings equal those of a right clock after a jump of the cluster clock.
+#[test]
+#[should_panic(expected = "which was written later")]
+fn known_issue_clock_that_is_behind_by_less_than_a_term_adds_writes_at_cluster_version_4() {
+    let config = NodeConfig {
+        max_cluster_version: 4,
+        ..create_node_config()
+    };
+    check_configured_restores(&[(0, 0), (0, -6), (0, 0)], config);
+}
+
+/// The outages exceed the error, so only the store's clock differs from the wrong one.
+#[test]
+#[should_panic(expected = "which was written later")]
+fn known_issue_clock_that_no_other_contradicts_defines_the_time() {
+    check_restores_across_terms(&[(30, -15), (5, 0)]);
+}
+
+/// The seed chooses the nodes whose monotonic clocks stop for 4 s, while their wall clocks step by `error_seconds`.
+/// Their clients send writes near the end of the stop. From seed 2 on, no catalog is stored until all nodes restart.
+fn check_restore_to_a_stop(error_seconds: i64) {
+    run_with_operator(6, async |seed, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        operator.set_history_retention("1h").await?;
+        sleep(3 * SECOND).await;
+        let mut nodes = cluster.list_gateways();
+        nodes.retain(|node| seed % 2 == 0 || !node.is_coordinator());
+        if seed >= 2 {
+            fail_catalog_uploads(workload, 7 * SECOND);
+        }
+        for node in &nodes {
+            node.process.pause_with_stopped_clock(4 * SECOND);
+            node.process.set_wall_clock_error(error_seconds);
+        }
+        let restored_time = Instant::now() + 2 * SECOND;
+        sleep(SECOND * 7 / 2).await;
+        let writes = join_all(nodes.iter().map(|node| workload.send_write(node)));
+        _ = join(timeout(3 * SECOND, writes), sleep(3 * SECOND)).await;
+        set_wall_clock_error(cluster, 0, true).await?;
+        let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
+        let name = operator.restore_time(restored_time).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
+#[test]
+fn step_backward_during_a_stop_adds_no_later_write() {
+    check_restore_to_a_stop(-600);
+}
+
+/// Neither clock of the node shows that time has passed.
+#[test]
+#[should_panic(expected = "which was written later")]
+fn known_issue_step_backward_by_the_duration_of_a_stop_adds_later_writes() {
+    check_restore_to_a_stop(-4);
+}
+
+/// Starts two more nodes and a history. Returns the machine of the coordinator, and a shard with its owner on another one.
+async fn prepare_isolation(operator: &Operator) -> Result<(usize, u32, NodeHandle)> {
+    let cluster = &operator.workload.cluster;
+    (3..5).for_each(|machine| cluster.start_node(machine));
+    operator.set_history_retention("1h").await?;
+    sleep(5 * SECOND).await;
+    let shards = cluster.wait_until_green().await?.shards;
+    let coordinator_machine = find_coordinator(cluster)?.process.machine;
+    let find_owner = |(shard_id, shard): (u32, &ShardStatus)| {
+        let machine = shard.owner.as_ref()?.parse().ok()?;
+        let node = cluster.find_node(machine)?;
+        (machine != coordinator_machine).then_some((shard_id, node))
+    };
+    let (shard_id, isolated) = ((0..).zip(&shards).find_map(find_owner))
+        .context("incomplete schedule: the coordinator owns every shard")?;
+    Ok((coordinator_machine, shard_id, isolated))
+}
+
+/// Keeps the node on `isolated_machine` from reading the lease, and the other nodes from taking its shards over.
+fn delay_takeovers(cluster: &Cluster, isolated_machine: usize, duration: Duration) {
+    cluster.store.add_rule(duration, move |request| {
+        let is_held = match request.machine == isolated_machine {
+            true => request.object_kind == ObjectKind::Lease,
+            false => request.is_takeover_step(),
+        };
+        is_held.then_some(StoreFault::Hold)
+    });
+}
+
+/// The messages with a jump of the cluster clock arrive 6 s late at a gateway and owner, and the later ones are lost.
+#[test]
+#[should_panic(expected = "which was written later")]
+fn known_issue_delayed_reading_with_a_jump_adds_a_later_write() {
+    run_with_operator(4, async |_, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        let (_, shard_id, isolated) = prepare_isolation(&operator).await?;
+        let (coordinator, machines) = (find_coordinator(cluster)?, [isolated.process.machine]);
+        let mut other_machines = cluster.list_machines();
+        other_machines.retain(|machine| !machines.contains(machine));
+        let add_partition = |fault, duration| {
+            (cluster.network).add_partition(&other_machines, &machines, fault, duration)
+        };
+        add_partition(LinkFault::Hold, 6 * SECOND);
+        delay_takeovers(cluster, machines[0], 8 * SECOND);
+        for error_seconds in [-600, 0] {
+            coordinator.process.set_wall_clock_error(error_seconds);
+            sleep(SECOND * 3 / 10).await;
+        }
+        add_partition(LinkFault::Lose(1.0), 7 * SECOND);
+        sleep(5 * SECOND).await;
+        let restored_time = Instant::now() - 2 * SECOND;
+        (workload.send_write_to_shards(&isolated, &[shard_id], 0)).await;
+        sleep(5 * SECOND).await;
+        cluster.wait_until_green().await?;
+        let receipts = workload.read_receipts(&isolated, 0).await?;
+        let name = operator.restore_time(restored_time).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
 /// The isolated node is the gateway and the owner of the write, and its successor replays the prepare.
 #[test]
 fn node_that_missed_an_election_adds_no_later_write() {
     run_with_operator(4, async |_, operator| {
         let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
-        (3..5).for_each(|machine| cluster.start_node(machine));
-        operator.set_history_retention("1h").await?;
-        sleep(5 * SECOND).await;
-        let shards = cluster.wait_until_green().await?.shards;
-        let coordinator_machine = find_coordinator(cluster)?.process.machine;
-        let find_owner = |(shard_id, shard): (u32, &ShardStatus)| {
-            let machine = shard.owner.as_ref()?.parse().ok()?;
-            let node = cluster.find_node(machine)?;
-            (machine != coordinator_machine).then_some((shard_id, node))
-        };
-        let (shard_id, isolated) = ((0..).zip(&shards).find_map(find_owner))
-            .context("incomplete schedule: the coordinator owns every shard")?;
+        let (coordinator_machine, shard_id, isolated) = prepare_isolation(&operator).await?;
         let isolated_machine = isolated.process.machine;
 
         // A slow renewal raises the clock lead of the next one to 4.5 s, and so the jump at the election.
@@ -173,13 +299,7 @@ fn node_that_missed_an_election_adds_no_later_write() {
             LinkFault::Lose(1.0),
             fault_duration,
         );
-        cluster.store.add_rule(fault_duration, move |request| {
-            let is_held = match request.machine == isolated_machine {
-                true => request.object_kind == ObjectKind::Lease,
-                false => request.is_takeover_step(),
-            };
-            is_held.then_some(StoreFault::Hold)
-        });
+        delay_takeovers(cluster, isolated_machine, fault_duration);
         cluster.crash_process(coordinator_machine);
         while !(cluster.list_gateways().iter()).any(NodeHandle::is_coordinator) {
             sleep(SECOND / 100).await;

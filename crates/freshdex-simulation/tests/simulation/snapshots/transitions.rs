@@ -9,10 +9,11 @@ use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::runner::run_long_simulation;
 use freshdex_simulation::snapshots::{EXTERNAL_REPOSITORY, Operator, update_settings};
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use futures::future::join;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::histories::set_wall_clock_error;
+use super::histories::{run_with_operator, set_wall_clock_error};
 use crate::{SECOND, assert_seeds_pass};
 
 /// The claims of the children fail for 3 s, which extends the `Closed` phase. The seed chooses the time of the deletion.
@@ -56,6 +57,42 @@ fn index_deleted_during_a_split_is_restored_with_its_last_state() {
 #[test]
 fn history_set_during_a_split_covers_a_later_deletion() {
     check_deletion_during_split(true);
+}
+
+/// The seed chooses the node that crashes, and the time of that. Flushes commit late, so that one by a parent's next
+/// owner can follow the retirement of the parent and the first collection of its directory.
+#[test]
+fn takeover_during_a_split_keeps_the_history_of_the_parent() {
+    run_with_operator(24, async |seed, mut operator| {
+        operator.workload = operator.workload.with_split_factor(2);
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        operator.set_history_retention("1h").await?;
+        let clients = workload.start_clients(1, 250);
+        sleep(2 * SECOND).await;
+        let (start_time, original) = (Instant::now(), operator.get_original_name());
+        cluster.store.add_rule(12 * SECOND, |request| {
+            let is_flush = !request.is_control && request.object_kind == ObjectKind::Manifest;
+            (is_flush && request.method == Method::Put)
+                .then_some(StoreFault::DelayRequest(2 * SECOND))
+        });
+        let machine = seed as usize % 3;
+        let crash_owner = async {
+            sleep(2 * SECOND + SECOND / 2 * (seed / 3) as u32).await;
+            cluster.crash_process(machine);
+            sleep(SECOND).await;
+            cluster.start_node(machine);
+        };
+        _ = join(operator.split_index(&original), crash_owner).await;
+        drop(clients);
+        sleep_until(start_time + 20 * SECOND).await;
+        set_wall_clock_error(cluster, 0, true).await?;
+        let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
+        for seconds in (0..12).step_by(2) {
+            let name = operator.restore_time(start_time + seconds * SECOND).await?;
+            operator.check_and_delete_copy(&name).await?;
+        }
+        workload.check_with_receipts(&receipts)
+    });
 }
 
 /// As after an upgrade, the catalog has no measured time.
