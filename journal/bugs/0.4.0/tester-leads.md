@@ -97,12 +97,14 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 | snapshots: `add_entry` adds a deleted id again | Finds: "resumed deleted snapshot", "deleted snapshot returns" |
 | snapshots: a takeover flushes while its index is retired | Find: "retired history" |
 | snapshots: `repeat_job` keeps `failure_start_time` | Find: "snapshot failure timer" |
-| snapshots: a lost descriptor | New snapshots succeed. Deleting another one gets 504 and frees nothing until the damaged one is deleted. No loss; one run |
+| snapshots: a lost descriptor | New snapshots succeed. Deleting another one gets 504 and frees nothing until the damaged one is deleted. No loss; one run. [Fixed](lost-descriptor-blocks-deletions.md) |
 | snapshots: an index from a cluster whose clock was ahead | Its restore does not disturb another index's history (20 restores). The rest is in the README |
 | snapshots: a drain waits for a restore | It does, and the waiting request gets 200 |
 | upgrade 8: an export keeps `search.default_pipeline` | It does, and the import succeeds without the pipeline |
 | upgrade 10: `--field-type x=nested` | The field has no properties; a query of a child gets 400, so no answer is wrong |
 | upgrade: the rise after 10 minutes without the old node | It rose after 605 s. The resumed old node gave no stale answer, and exited naming both versions |
+
+The other leads of `snapshots` and `upgrade` are in [backup-leads.md](backup-leads.md).
 
 ### Runs without a find
 
@@ -128,18 +130,17 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 
 ### Not tried
 
-- A version 5 snapshot that has history objects, restored by old nodes. The descriptor has no cluster version.
-- The races of "retired history" for a split's parent, and of "empty listings" for unreplayed shared segments.
+- The race of "empty listings" for unreplayed shared segments.
 - Two concurrent copy jobs of one cluster (a paused coordinator) with a deletion, which could give "resumed deleted snapshot" without a second cluster.
-- upgrade 1-7, 9, 11, 12; all of availability. They suggest delays or refusals, or are known.
+- The leads of availability. They suggest delays or refusals, or are known.
 - SeaweedFS, shards above 40 MB, a copied store prefix, TLS and zones during an upgrade, quarantine files across releases.
 
 ## The testers of the fixes
 
 - With steps of the wall clock by 25 s and 300 s, 24 s of a history got 400 as ambiguous. It showed in one run.
-- Files of a repository that answer 403 may fail every later snapshot.
-- A repeated `DELETE` of a failed snapshot may remove another cluster's snapshot of that name.
-- One row that gets 413 aborts an import despite `--max-errors`.
+- Files of a repository that answer 403 failed every later snapshot. [Fixed](denied-files-fail-snapshots.md).
+- A repeated `DELETE` of a failed snapshot removed another cluster's snapshot of that name. [Fixed](failed-snapshot-deletion-removes-other-backup.md#a-repeated-deletion).
+- One row that gets 413 aborted an import despite `--max-errors`. [Fixed](import-skips-blocked-rows.md#a-row-that-gets-413).
 - `cross_fields` scores a `boolean` differently from OpenSearch.
 - Both `test_deletes_succeed_after_a_bulk_that_exceeds_*` tests now have their bulk refused, so they reach no full cache. The memory tests that use `send_large_request` can pass by a 413.
 - The admission of bulks is untested under partitions, with mixed releases and with a small cache on a standby.
