@@ -60,3 +60,11 @@ The generator now takes an unsent request back from hyper and uses another conne
 Local alternating runs, one node with `--idle-timeout 2s`, 1,000 writes/s and six bursts of 1 s: 45, 30 and 55 failed writes before,
 and 5, 0 and 0 after. Those 5 had been written to the socket. They are the real race, which remains when a node's idle timeout is below
 its client's.
+
+## Two tests that had failed once
+
+Each ran 100 times, four at once, at a load average of 130-270 on 32 cores. `single_node_answers_marked_reads_until_the_store_returns` never failed.
+
+`stopping_node_answers_request_on_every_pooled_connection` failed twice in the same half minute, with a 503 for its requests 41 and 57. Both runs ended 24-26 s after the drain.
+Its 60 sequential writes had outlasted the node's documented limit of 20 s, so the node was right. The test now starts a write every 50 ms without waiting for the previous one, and still requires 201 for each.
+That version passed 100 of 100 runs at a load average of 90-150. Another test covers a request that outlasts the quiet period.

@@ -175,9 +175,13 @@ async fn stopping_node_answers_request_on_every_pooled_connection() -> Result<()
     while TcpStream::connect(address).await.is_ok() {
         tokio::time::sleep(REQUEST_INTERVAL).await;
     }
-    for (id, socket) in pool.iter_mut().enumerate() {
-        tokio::time::sleep(REQUEST_INTERVAL).await;
-        let response = send_last_write(socket, id).await?;
+    // No write waits for the previous one, so a slow store cannot stretch them beyond the node's limit of 20 s.
+    let writes = pool.iter_mut().enumerate().map(async |(id, socket)| {
+        tokio::time::sleep(REQUEST_INTERVAL * (id as u32 + 1)).await;
+        send_last_write(socket, id).await
+    });
+    let responses = futures::future::try_join_all(writes).await?;
+    for (id, response) in responses.iter().enumerate() {
         assert!(
             response.starts_with("HTTP/1.1 201"),
             "request {id}: {response:?}"
