@@ -189,7 +189,13 @@ fn parse_header(line: &[u8]) -> freshdex_core::Result<Header> {
         let result = match (key, value.list_elements()) {
             ("index", names) => (names.iter().map(|name| name.expect_text(key)))
                 .collect::<Result<Vec<_>, _>>()
-                .map(|names| header.index_name = (!names.is_empty()).then(|| names.join(","))),
+                // As in OpenSearch, an empty list replaces the indexes of the URL by all.
+                .map(|names| {
+                    header.index_name = Some(match names.is_empty() {
+                        true => "_all".to_owned(),
+                        false => names.join(","),
+                    })
+                }),
             ("search_type", _) => {
                 parse_search_type(value).map(|statistics| header.statistics = Some(statistics))
             }

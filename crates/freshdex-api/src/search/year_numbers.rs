@@ -1,17 +1,22 @@
 //! A JSON number of four digits in a `date` field, which OpenSearch reads as a year.
 //!
-//! A row that was indexed before semantics version 5 has such a number as milliseconds, and the index does not tell it
+//! A row that was indexed before semantics version 5 has such a number as milliseconds, and only its source tells it
 //! from a real time in the first 10 seconds of 1970. Its shard indexes it again once the cluster has that version.
 
 use std::ops::Bound;
 
-use freshdex_core::FieldId;
 use freshdex_core::date::{DateFormat, Rounding};
 use freshdex_core::json::JsonValue;
 use freshdex_core::query::Query;
 use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::schema::{Field, FieldKind, Schema};
+use freshdex_core::search::{SearchRequest, SearchResponse, SortKey, SortTarget};
 use freshdex_core::value::{Scalar, YEAR_NUMBERS};
+use freshdex_core::{FieldId, Result};
+
+use super::source_values::{create_input_filter, find_hit_with_value};
+
+const PAGE_ROW_COUNT: u32 = 1000;
 
 /// Returns whether `format` reads four digits as a year in a string, but as milliseconds in a number.
 pub(super) fn has_ambiguous_years(field: &Field, format: &DateFormat) -> bool {
@@ -38,8 +43,43 @@ pub(super) fn convert_year_number<'a>(
     }
 }
 
+/// Returns the key of a row in which `field_id` has a year that was indexed as milliseconds.
+pub(crate) async fn find_unrepaired_row<F: Future<Output = Result<SearchResponse>>>(
+    schema: &Schema,
+    field_id: FieldId,
+    execute_search: impl Fn(SearchRequest) -> F,
+) -> Result<Option<String>> {
+    let field = schema.get_field(field_id);
+    let mut request = SearchRequest {
+        sort: vec![SortKey {
+            target: SortTarget::Key,
+            is_descending: false,
+            is_missing_first: false,
+            mode: None,
+        }],
+        source_filter: create_input_filter(schema, field_id),
+        ..SearchRequest::new(
+            create_ambiguous_year_query(schema, field_id),
+            PAGE_ROW_COUNT,
+        )
+    };
+    loop {
+        let mut hits = execute_search(request.clone()).await?.hits;
+        let is_year = |value: &JsonValue<'_>| {
+            convert_year_number(field, field.get_date_format(), value).is_some()
+        };
+        if let Some(hit) = find_hit_with_value(schema, field_id, &hits, is_year)? {
+            return Ok(Some(hit.document.key.clone()));
+        }
+        if hits.len() < PAGE_ROW_COUNT as usize {
+            return Ok(None);
+        }
+        request.search_after = hits.pop().map(|hit| hit.sort_values);
+    }
+}
+
 /// Returns the query for the rows in which `field_id` may have a year that was indexed as milliseconds.
-pub(crate) fn create_ambiguous_year_query(schema: &Schema, field_id: FieldId) -> Query {
+fn create_ambiguous_year_query(schema: &Schema, field_id: FieldId) -> Query {
     // The first of them is far more often the lowest `TIMESTAMP` of MySQL than the year 1000.
     let [lower, upper] = [YEAR_NUMBERS.start() + 1, *YEAR_NUMBERS.end()]
         .map(|millis| Bound::Included(Scalar::Integer(millis)));

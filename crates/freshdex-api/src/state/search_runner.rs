@@ -8,7 +8,7 @@ use freshdex_core::catalog::StoredOnlyFields;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::scoring::ScoringStatistics;
-use freshdex_core::search::{SearchRequest, SearchResponse};
+use freshdex_core::search::SearchResponse;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Schema};
 use freshdex_flow::run_metered;
@@ -20,7 +20,7 @@ use crate::index_permission::IndexPermission;
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::JsonBuffer;
-use crate::search::year_numbers::create_ambiguous_year_query;
+use crate::search::year_numbers::find_unrepaired_row;
 use crate::search::{ResponseFormat, Search, SearchScope, check_mergeable, parse_search};
 
 /// Writing a response mostly copies sources, which is this many times faster than parsing.
@@ -127,18 +127,16 @@ pub async fn check_year_numbers(
 ) -> freshdex_core::Result<()> {
     let schema = &index.definition.schema;
     for &field_id in &search.year_number_fields {
-        let request = SearchRequest::new(create_ambiguous_year_query(schema, field_id), 1);
-        let execution = match pinned {
+        let execute_search = |request| match pinned {
             Some(pinned) => pinned.search(request),
             None => api.service.search(index, request),
         };
-        if let Some(hit) = execution.await?.hits.first() {
+        if let Some(key) = find_unrepaired_row(schema, field_id, execute_search).await? {
             return Err(Error::invalid_request(format!(
-                "the query has a year as a number for [{}], but row [{:.100}] has a value from 1000 to 9999 ms there, \
-                 which may be a year that was indexed before cluster version 5; wait until the upgraded cluster has \
-                 indexed it again, or send the year as a string",
-                schema.get_field(field_id).name,
-                hit.document.key
+                "the query has a year as a number for [{}], but row [{key:.100}] has a year there that was indexed \
+                 as milliseconds before cluster version 5; wait until the upgraded cluster has indexed it again, or \
+                 send the year as a string",
+                schema.get_field(field_id).name
             )));
         }
     }
