@@ -15,4 +15,4 @@ Each was compared with OpenSearch 3.5. The fixed ones have cases in `tests/compa
 | `min_doc_count: 0` in empty histogram buckets, or outside of a field's `nested` | Listed. Only buckets without rows differ |
 | `bucket_sort` by the key of an `ip` | Listed. OpenSearch sorts the texts, so 10.0.0.1 precedes 2.0.0.1 |
 | `collapse` on a field that one of several indexes lacks | Unchanged. It is a 400 that names the field |
-| `{"index": []}` in `_msearch` | Unchanged. It searches the index of the URL, where OpenSearch searches all |
+| `{"index": []}` in `_msearch` | Fixed. It searches all indexes (`test_multi_search_headers.py`) |

@@ -15,23 +15,26 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 | connectors: network partitions | No wrong answer in 85 cuts of inbound peer links and of the store |
 | connectors 4: a wildcard and a deleted index | Still there. 63 of 645 `PUT /w*/_settings` got 404, and the other indexes kept their value. Searches and counts never failed. No test |
 | connectors 5: `max_docs` with noops | Not a fault. OpenSearch gives the same rows with a `scroll_size` of 1 or 2 |
-| connectors 8: `{"index": []}` in `_msearch` | Still the URL's index, and all indexes in OpenSearch. No test |
+| connectors 8: `{"index": []}` in `_msearch` | Fixed. It selects all indexes, as in OpenSearch (`test_multi_search_headers.py`) |
 | search: `knn` pages on near-identical vectors; a named `knn` on a point in time | No disagreement in 7,392 searches during flushes and merges. Recall was not measured. Under an alias's filter the name is lost: "alias filters" |
 | search: scrolls while nodes fail | A find: "scan ends early after pause", in 1 of 7,093 reads by `helpers.scan`, points in time and elasticdump that ended without an error |
-| search: 400 over several indexes | Still there on a field that one index lacks. Also for a `nested` query without `ignore_unmapped`, a sort by `_index`, and some clauses on `_index` |
+| search: 400 over several indexes | `match` and `query_string` on `_index` are fixed. A sort or `collapse` on a field that one index lacks, and `nested` without `ignore_unmapped`, are no bugs: OpenSearch omits that index's rows, and Freshdex returns no partial results. A sort by `_index`, and a wildcard on it in `query_string`, are unsupported, and get a 400 that names the field |
 | search: `sum_other_doc_count` with `min_doc_count` 2 | Differed once on 70,000 rows, where OpenSearch's `shard_size` was probably below the number of terms. Not examined |
 
-### Seen, without a test
+### Seen, and then compared with OpenSearch 3.5
 
-- A `completion` context with `boost: 1.5` scores 4.5. OpenSearch truncates the boost, and scores 3.
-- A suggester with the name `text` is dropped silently. With `suggest: {}`, the search returns hits, and none in OpenSearch.
-- With both `regex` and `prefix`, a completion uses `regex`, and OpenSearch `prefix`.
-- A phrase whose `slop` spans two values of a field matches without a highlight.
-- `inner_hits` in a function's filter or in a `rescore_query` are returned. OpenSearch omits them.
-- A dynamic template with a leaf type and `ignore_malformed` refuses an object. OpenSearch stores the row.
-- `query_string` with negations over several indexes matched other rows in an index that lacks the field (3 of 22,000 comparisons with one index, half of them on 0.3.0; one was read). Not compared with OpenSearch.
-- On an idle node of 2 GiB, the JavaScript client's default `helpers.bulk` into `search_as_you_type` throws on a 429 for a whole bulk. 0.3.0 does that too, later in the load.
-- OpenSearch 3.5 itself omits rows from a nested sort on 20,000 rows with `track_total_hits: false`. A comparison on large indexes must set it to `true`.
+The fixed ones have cases in `tests/compatibility/combination_cases.py`.
+
+| Lead | Result |
+|---|---|
+| A `completion` context with `boost: 1.5` scores 4.5 | Fixed. The boost is truncated, and one below 1 is a 400 |
+| A suggester with the name `text` is dropped; `regex` overrides `prefix`; `inner_hits` in a function's filter or a `rescore_query` | [Fixed earlier](search-leads.md) |
+| `suggest: {}` returns hits | Fixed |
+| A phrase whose `slop` spans two values has no highlight | Fixed. The `plain` highlighter has none in OpenSearch either |
+| A dynamic template with a leaf type and `ignore_malformed` refuses an object | Open, and a mapped field does the same. It is a 400 that names the field. Accepting it changes what a logged patch means, and was not attempted. `test_open_malformed_objects.py` is expected to fail |
+| `query_string` with negations over several indexes | No bug was found: 2,500 random queries on two indexes, one of which lacks the fields, gave OpenSearch's rows. A word without a token is omitted where its field is mapped, and matches nothing elsewhere, so both differ from one index |
+| The JavaScript client's default `helpers.bulk` into `search_as_you_type` throws on a 429 | It belongs to [the admission of bulks](refused-chunk.md), and was not repeated here |
+| OpenSearch omits rows from a nested sort with `track_total_hits: false` | No bug of Freshdex. A comparison on large indexes must set it to `true` |
 
 ### Not tried
 
@@ -138,10 +141,17 @@ The other leads of `snapshots` and `upgrade` are in [backup-leads.md](backup-lea
 ## The testers of the fixes
 
 - With steps of the wall clock by 25 s and 300 s, 24 s of a history got 400 as ambiguous. It showed in one run.
+<<<<<<< ours
 - Files of a repository that answer 403 failed every later snapshot. [Fixed](denied-files-fail-snapshots.md).
 - A repeated `DELETE` of a failed snapshot removed another cluster's snapshot of that name. [Fixed](failed-snapshot-deletion-removes-other-backup.md#a-repeated-deletion).
 - One row that gets 413 aborted an import despite `--max-errors`. [Fixed](import-skips-blocked-rows.md#a-row-that-gets-413).
 - `cross_fields` scores a `boolean` differently from OpenSearch.
+=======
+- Files of a repository that answer 403 may fail every later snapshot.
+- A repeated `DELETE` of a failed snapshot may remove another cluster's snapshot of that name.
+- One row that gets 413 aborts an import despite `--max-errors`.
+- `cross_fields` scored a `boolean` differently from OpenSearch. [Fixed](filtered-scores.md).
+>>>>>>> theirs
 - Both `test_deletes_succeed_after_a_bulk_that_exceeds_*` tests now have their bulk refused, so they reach no full cache. The memory tests that use `send_large_request` can pass by a 413.
 - The admission of bulks is untested under partitions, with mixed releases and with a small cache on a standby.
 
