@@ -141,17 +141,10 @@ The other leads of `snapshots` and `upgrade` are in [backup-leads.md](backup-lea
 ## The testers of the fixes
 
 - With steps of the wall clock by 25 s and 300 s, 24 s of a history got 400 as ambiguous. It showed in one run.
-<<<<<<< ours
 - Files of a repository that answer 403 failed every later snapshot. [Fixed](denied-files-fail-snapshots.md).
 - A repeated `DELETE` of a failed snapshot removed another cluster's snapshot of that name. [Fixed](failed-snapshot-deletion-removes-other-backup.md#a-repeated-deletion).
 - One row that gets 413 aborted an import despite `--max-errors`. [Fixed](import-skips-blocked-rows.md#a-row-that-gets-413).
-- `cross_fields` scores a `boolean` differently from OpenSearch.
-=======
-- Files of a repository that answer 403 may fail every later snapshot.
-- A repeated `DELETE` of a failed snapshot may remove another cluster's snapshot of that name.
-- One row that gets 413 aborts an import despite `--max-errors`.
 - `cross_fields` scored a `boolean` differently from OpenSearch. [Fixed](filtered-scores.md).
->>>>>>> theirs
 - Both `test_deletes_succeed_after_a_bulk_that_exceeds_*` tests now have their bulk refused, so they reach no full cache. The memory tests that use `send_large_request` can pass by a 413.
 - The admission of bulks is untested under partitions, with mixed releases and with a small cache on a standby.
 
