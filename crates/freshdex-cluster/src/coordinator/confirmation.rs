@@ -79,9 +79,9 @@ impl Confirmation {
         });
     }
 
-    /// Returns the last round that a GET has confirmed.
-    pub(super) fn get_stored_round(&self) -> Time {
-        self.lease_reads.get_stored_round()
+    /// Returns the last round that a GET or a renewal has confirmed.
+    pub(super) fn get_stored_round(&self, renewal: &LeaseRenewal) -> Time {
+        (self.lease_reads.get_stored_round()).max(renewal.get_renewed_round())
     }
 
     /// Starts the rounds that the pending requests need, and a GET that follows `awaited_round`. Passes each confirmed
@@ -100,7 +100,7 @@ impl Confirmation {
         };
         (self.lease_reads)
             .collect_store_reads(context, timeout, |record| renewal.has_sent_record(record));
-        let durable_round = self.get_stored_round().max(renewal.get_renewed_round());
+        let durable_round = self.get_stored_round(renewal);
         self.confirmed_round = self.confirmed_round.max(durable_round);
         while let Some(oldest) = self.stored_requests.front() {
             if oldest.preceding_round < durable_round {
@@ -113,7 +113,7 @@ impl Confirmation {
         let awaited_round = (self.stored_requests.back())
             .map(|newest| newest.preceding_round)
             .max(awaited_round);
-        match awaited_round.filter(|round| *round >= self.get_stored_round()) {
+        match awaited_round.filter(|round| *round >= durable_round) {
             Some(round) => self.poll_store_read(context, host, renewal, round),
             None => self.lease_reads.cancel_store_reads(self.confirmed_round),
         }

@@ -1,7 +1,7 @@
 //! The coordinator's part in the confirmation of an owner's epochs, which follows each PUT of a segment.
 //!
-//! Invariant: an answer waits for a GET that started after the query arrived and returned this coordinator's own lease
-//! record. No other coordinator had assigned an epoch by then, whatever the clocks and the voters say.
+//! Invariant: an answer waits for a request that started after the query arrived and found this coordinator's own lease
+//! record: a GET, or the conditional PUT of a renewal. No other coordinator had assigned an epoch by then, whatever the clocks and the voters say.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

@@ -450,7 +450,8 @@ impl Coordinator {
             self.epoch_answers.find_awaited_round(),
             |context, from, request| self.publisher.receive_request(context, from, request),
         );
-        (self.epoch_answers).send_answers(context, self.confirmation.get_stored_round());
+        let stored_round = self.confirmation.get_stored_round(&self.renewal);
+        self.epoch_answers.send_answers(context, stored_round);
         let lease_end = self.renewal.get_lease_end(context);
         let heartbeats = self.take_member_heartbeats(context);
         self.publisher.poll_publisher(

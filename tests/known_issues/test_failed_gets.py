@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cluster_harness import ClusterTest, create_bulk, encode_store_error, load_concurrent_tests, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -40,7 +40,6 @@ class FailedGetTest(ClusterTest):
 
         return poll_result(send_bulk, RECOVERY_TIMEOUT_SECONDS if fails_coordinator else 45)
 
-    @expect_failure
     def test_writes_continue_while_the_gets_of_the_coordinator_fail(self) -> None:
         check_promise(self.is_write_acknowledged(fails_coordinator=True), True)
 
