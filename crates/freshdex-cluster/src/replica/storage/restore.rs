@@ -34,7 +34,7 @@ const CONCURRENT_READS: usize = 2;
 /// The history objects that one replay has in memory.
 const READ_BUFFER_BYTES: u64 = 32 << 20;
 const MAX_CONCURRENT_REPLAYS: u64 = 16;
-/// A replay rewrites a file with this fraction of dead bytes, so its files stay within twice the live size.
+/// A replay rewrites a file with this fraction of dead bytes, so its merges leave at most twice the live size.
 const MAX_DEAD_FRACTION: f64 = 0.5;
 
 /// Returns how many replays fit in half of the node's memory for unflushed writes.
@@ -229,6 +229,7 @@ impl Restore {
             batches: VecDeque::new(),
         };
 
+        let mut merged_size = self.measure_table();
         let read_object = |object: HistoryObject| async move {
             let content = store.read_object(&object.path, object.size_bytes).await?;
             let decode = move || Ok((object.decode_batches(&content)?, object.path));
@@ -256,7 +257,10 @@ impl Restore {
                 let size_bytes = storage.shard.get_statistics(timestamp).tiers.memtable_bytes;
                 if is_frozen && size_bytes >= self.get_flush_bytes() {
                     self.flush_memtables(&storage, timestamp).await?;
-                    self.merge_files(&storage, timestamp).await?;
+                    if self.needs_merges(merged_size) {
+                        self.merge_files(&storage, timestamp).await?;
+                        merged_size = self.measure_table();
+                    }
                 }
             }
         }
@@ -295,6 +299,28 @@ impl Restore {
             Some(job) => self.run_job(storage, job, SpacePurpose::Flush, now).await,
             None => Ok(()),
         }
+    }
+
+    /// Returns the number of the table's files, and their bytes.
+    fn measure_table(&self) -> (u64, u64) {
+        let files = self.committed.value.table.list_files();
+        files.fold((0, 0), |(count, bytes), file| {
+            (count + 1, bytes + file.size_bytes)
+        })
+    }
+
+    /// Returns whether space is short, or the table has doubled since it had the given size. Until then, merges would
+    /// mostly work off the backlog of the restore point, which the owner can do while it serves.
+    fn needs_merges(&self, (merged_count, merged_bytes): (u64, u64)) -> bool {
+        let (file_count, size_bytes) = self.measure_table();
+        file_count >= 2 * merged_count
+            || size_bytes >= 2 * merged_bytes
+            || self
+                .host
+                .disk_budget
+                .get_usage()
+                .find_min_dead_fraction()
+                .is_some()
     }
 
     /// Bounds the number of files and their dead bytes, which would otherwise follow the length of the history.
