@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from cluster_harness import ClusterTest, get_release_binary, load_concurrent_tests, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -11,8 +11,8 @@ RECOVERY_TIMEOUT_SECONDS = 25
 
 
 class GatewayWithoutStoreTest(ClusterTest):
-    def serves_or_reports_failure(self, is_upgrading: bool) -> bool:
-        """Returns whether node 2 answers a search, or stops being ready, within `RECOVERY_TIMEOUT_SECONDS`."""
+    def serves_searches(self, is_upgrading: bool) -> bool:
+        """Returns whether node 2 answers a search within `RECOVERY_TIMEOUT_SECONDS`."""
         cluster = self.create_cluster()
         new_binary = cluster.binary
         is_cut_off, is_healed = self.create_event(), self.create_event()
@@ -35,14 +35,12 @@ class GatewayWithoutStoreTest(ClusterTest):
         is_cut_off.set()
 
         def check_node() -> bool:
-            is_serving = cluster.send_request("GET", "/shop/_count", node=2).status == 200
-            return is_serving or cluster.send_request("GET", "/_freshdex/ready", node=2).status == 503
+            return cluster.send_request("GET", "/shop/_count", node=2).status == 200
 
         return poll_result(check_node, RECOVERY_TIMEOUT_SECONDS)
 
-    @expect_failure
     def test_ready_node_answers_searches_during_an_upgrade(self) -> None:
-        check_promise(self.serves_or_reports_failure(is_upgrading=True), True)
+        check_promise(self.serves_searches(is_upgrading=True), True)
 
     def test_ready_node_answers_searches_after_the_upgrade(self) -> None:
-        self.assertTrue(self.serves_or_reports_failure(is_upgrading=False))
+        self.assertTrue(self.serves_searches(is_upgrading=False))
