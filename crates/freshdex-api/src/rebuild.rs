@@ -41,9 +41,12 @@ pub fn parse_task_id(text: &str) -> Option<u64> {
         .ok()
 }
 
-/// Returns the last rebuild of `index`, if the current key covers the patterns of the key that has started it.
-fn find_task(index: &Index) -> Option<&RebuildTask> {
-    let task = index.definition.schema.rebuild_task.as_deref()?;
+/// Returns the task with `task_number`, or else the last one of `index`, if the current key covers the patterns of the key
+/// that has started it.
+fn find_task(index: &Index, task_number: Option<u64>) -> Option<&RebuildTask> {
+    let last_task = index.definition.schema.rebuild_task.as_deref()?;
+    let mut tasks = std::iter::once(last_task).chain(&last_task.predecessors);
+    let task = tasks.find(|task| task_number.is_none_or(|number| task.number == number))?;
     let is_permitted = task.index_patterns.as_deref().is_none_or(|patterns| {
         IndexPermission::get_current()
             .includes_permission(&IndexPermission::from_patterns(patterns))
@@ -51,28 +54,23 @@ fn find_task(index: &Index) -> Option<&RebuildTask> {
     is_permitted.then_some(task)
 }
 
-/// Returns the index whose last rebuild is this task. A copy of an index has the task of its source, and a later id.
-async fn find_task_index(api: &Api, task_number: u64) -> Result<Index, ApiError> {
+/// Returns the task with its index. A copy of an index has the task of its source, and a later id.
+async fn fetch_task(api: &Api, task_number: u64) -> Result<(Index, RebuildTask), ApiError> {
     let permission = IndexPermission::get_current();
-    let indexes = api
-        .service
-        .list_indexes()
-        .await?
-        .into_iter()
-        .filter(|index| {
-            find_task(index).is_some_and(|task| task.number == task_number)
-                && permission.permits_name(&index.definition.name)
+    let tasks = (api.service.list_indexes().await?.into_iter())
+        .filter(|index| permission.permits_name(&index.definition.name))
+        .filter_map(|index| {
+            let task = find_task(&index, Some(task_number))?.clone();
+            Some((index, task))
         });
-    (indexes.min_by_key(Index::get_original_id))
+    (tasks.min_by_key(|(index, _)| index.get_original_id()))
         .ok_or_else(|| create_missing_task_error(&format_task_id(task_number)))
 }
 
-async fn wait_for_end(api: &Api, task_number: u64) -> Result<Index, ApiError> {
+async fn wait_for_end(api: &Api, task_number: u64) -> Result<(Index, RebuildTask), ApiError> {
     loop {
-        match find_task_index(api, task_number).await {
-            Ok(index) if find_task(&index).is_some_and(|task| task.end.is_some()) => {
-                return Ok(index);
-            }
+        match fetch_task(api, task_number).await {
+            Ok((index, task)) if task.end.is_some() => return Ok((index, task)),
             Err(error) if error.status.is_client_error() => return Err(error),
             _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
@@ -97,13 +95,12 @@ fn describe_end(task: &RebuildTask) -> Option<Result<Value, ApiError>> {
     ))))
 }
 
-/// Returns the body of `GET /_tasks/{id}` for the last rebuild of `index`.
-async fn describe_task(api: &Api, index: &Index) -> Result<Value, ApiError> {
+/// Returns the body of `GET /_tasks/{id}` for a task of `index`.
+async fn describe_task(api: &Api, index: &Index, task: &RebuildTask) -> Value {
     let name = &index.definition.name;
-    let task = find_task(index)
-        .ok_or_else(|| create_missing_task_error(&format!("{NODE_NAME} of {name}")))?;
     let mut status = json!({"attempts": task.attempt_count});
-    if let Some(pending) = &index.definition.schema.pending_mapping
+    if task.end.is_none()
+        && let Some(pending) = &index.definition.schema.pending_mapping
         && let Ok(shards) = api.service.read_rebuild_progress(index).await
         && shards
             .iter()
@@ -141,7 +138,7 @@ async fn describe_task(api: &Api, index: &Index) -> Result<Value, ApiError> {
         Some(Err(error)) => body["error"] = error.describe_cause(),
         None => {}
     }
-    Ok(body)
+    body
 }
 
 pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -173,7 +170,7 @@ pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiErr
     if !waits_for_completion {
         return Ok(create_json_response(&json!({"task": task_id})));
     }
-    let index = (request
+    let (_, task) = (request
         .run_until_abandoned(wait_for_end(api, task_number))
         .await)
         .map_err(|error| {
@@ -183,9 +180,7 @@ pub async fn start_rebuild(request: &mut Request<'_>) -> Result<Response, ApiErr
             );
             Error::new(ErrorKind::OutcomeUnknown, message)
         })?;
-    let response = find_task(&index)
-        .and_then(describe_end)
-        .expect("the task has ended")?;
+    let response = describe_end(&task).expect("the task has ended")?;
     Ok(create_json_response(&response))
 }
 
@@ -206,8 +201,11 @@ async fn apply_action(api: &Api, index: &Index, action: RebuildAction) -> Result
 /// Answers `GET /_freshdex/rebuild/{index}`.
 pub async fn get_rebuild(request: &Request<'_>) -> Result<Response, ApiError> {
     let index = find_index(request).await?;
+    let task = find_task(&index, None).ok_or_else(|| {
+        create_missing_task_error(&format!("{NODE_NAME} of {}", index.definition.name))
+    })?;
     Ok(create_json_response(
-        &describe_task(request.api, &index).await?,
+        &describe_task(request.api, &index, task).await,
     ))
 }
 
@@ -217,8 +215,8 @@ pub async fn get_task(
     task_number: u64,
     timeout: Option<Duration>,
 ) -> Result<Response, ApiError> {
-    let index = match timeout {
-        None => find_task_index(api, task_number).await?,
+    let (index, task) = match timeout {
+        None => fetch_task(api, task_number).await?,
         Some(timeout) => tokio::time::timeout(timeout, wait_for_end(api, task_number))
             .await
             .map_err(|_| {
@@ -229,24 +227,24 @@ pub async fn get_task(
                 Error::new(ErrorKind::DeadlineExceeded, message)
             })??,
     };
-    Ok(create_json_response(&describe_task(api, &index).await?))
+    Ok(create_json_response(
+        &describe_task(api, &index, &task).await,
+    ))
 }
 
 /// Returns once the task has ended, which may be by its completion.
 pub async fn cancel_task(request: &Request<'_>, task_number: u64) -> Result<Response, ApiError> {
     check_role(request.role, Role::Admin)?;
     loop {
-        let index = find_task_index(request.api, task_number).await?;
-        let Some(pending) = &index.definition.schema.pending_mapping else {
-            let index = match index.definition.schema.find_running_task() {
-                Some(_) => {
-                    request
-                        .run_until_abandoned(wait_for_end(request.api, task_number))
-                        .await?
-                }
-                None => index,
+        let (index, task) = fetch_task(request.api, task_number).await?;
+        let pending = index.definition.schema.pending_mapping.as_ref();
+        let Some(pending) = pending.filter(|_| task.end.is_none()) else {
+            let end = wait_for_end(request.api, task_number);
+            let (index, task) = match task.end {
+                None => request.run_until_abandoned(end).await?,
+                Some(_) => (index, task),
             };
-            let task = describe_task(request.api, &index).await?["task"].take();
+            let task = describe_task(request.api, &index, &task).await["task"].take();
             let tasks = json!({"tasks": {format_task_id(task_number): task}});
             return Ok(create_json_response(&json!({"nodes": {NODE_NAME: tasks}})));
         };

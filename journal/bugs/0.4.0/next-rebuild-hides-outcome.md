@@ -1,7 +1,9 @@
-# A completed rebuild gets 504 if another one starts within 100 ms (open)
+# A completed rebuild got 504 if another one started within 100 ms
 
 - **Found by:** the core tester.
 - **Symptom:** with two clients that rebuild one index, 5 of 15 rebuilds got 504 with an unknown outcome.
 - **Cause:** a definition keeps only its last task, and the request polls it every 100 ms.
-- **Fix:** none was tried. The task could keep the outcomes of its last predecessors.
-- **Test:** `tests/known_issues/test_open_consecutive_rebuilds.py` is expected to fail.
+- **Fix:** from cluster version 5, a task keeps its last 16 predecessors, which `_tasks` also finds. Their reasons name no row, because only the last task's is redacted after a deletion.
+- **Test:** `test_consecutive_rebuilds.py`.
+- **Cost:** about 100 bytes in the definition per predecessor, and its reason.
+- **Remains:** a request whose node is paused for 16 further rebuilds still gets 504.

@@ -123,7 +123,7 @@ impl IndexDefinition {
         &mut self,
         number: u64,
         request_json: &str,
-        may_raise_analysis_version: bool,
+        is_version_5: bool,
         start_millis: u64,
     ) -> Result<()> {
         if self.schema.pending_mapping.is_some() || self.schema.find_running_task().is_some() {
@@ -135,19 +135,21 @@ impl IndexDefinition {
         let request_json = &remove_unchanged_parts(self, request_json)?;
         let mut target = RebuildTarget::new(self, request_json, false)?;
         // The earlier version remains if a rebuild cannot replace one of the fields that depend on it.
-        if may_raise_analysis_version
+        if is_version_5
             && target.schema.has_outdated_tokens()
             && let Ok(latest_target) = RebuildTarget::new(self, request_json, true)
         {
             target = latest_target;
         }
         self.schema.add_pending_fields(&target, request_json)?;
+        let previous_task = self.schema.rebuild_task.take().filter(|_| is_version_5);
         self.schema.rebuild_task = Some(Box::new(RebuildTask {
             number,
             start_millis,
             attempt_count: 1,
             end: None,
             index_patterns: None,
+            predecessors: previous_task.map_or_else(Vec::new, |task| task.into_predecessors()),
         }));
         Ok(())
     }

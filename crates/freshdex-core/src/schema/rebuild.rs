@@ -66,6 +66,27 @@ pub struct RebuildTask {
     /// Those of the API key that has started it, which are empty without a limit. `None` below cluster version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub index_patterns: Option<Vec<String>>,
+    /// The last earlier tasks of the index, newest first, whose clients may still wait. From cluster version 5.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<RebuildTask>,
+}
+
+impl RebuildTask {
+    /// A client polls its task about as often as a rebuild of a tiny index ends.
+    const MAX_PREDECESSOR_COUNT: usize = 16;
+
+    /// Returns the `predecessors` of the next task. They name no row, because only the last task follows its deletion.
+    pub(crate) fn into_predecessors(mut self) -> Vec<Self> {
+        if let Some((_, RebuildOutcome::Failed(reason))) = &mut self.end
+            && let Some(row) = UnfitRow::parse_reason(reason)
+        {
+            *reason = format!("a document{}{}", UnfitRow::SEPARATOR, row.error);
+        }
+        let mut tasks = std::mem::take(&mut self.predecessors);
+        tasks.insert(0, self);
+        tasks.truncate(Self::MAX_PREDECESSOR_COUNT);
+        tasks
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

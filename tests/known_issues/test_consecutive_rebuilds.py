@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster_harness import ClusterTest, SetupError
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 REBUILD_COUNT = 20
 TIMEOUT_SECONDS = 120
@@ -33,7 +33,6 @@ class ConsecutiveRebuildTest(ClusterTest):
             raise SetupError(f"expected {REBUILD_COUNT} rebuilds within {TIMEOUT_SECONDS} s, found {statuses}")
         return set(statuses)
 
-    @expect_failure
     def test_rebuild_reports_its_outcome_although_another_one_follows(self) -> None:
         check_promise(self.collect_statuses(client_count=2), {200})
 
