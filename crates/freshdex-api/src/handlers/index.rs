@@ -24,6 +24,9 @@ use crate::route::Endpoint;
 use crate::search::{check_alias_filter, parse_optional_object};
 use crate::state::{Api, ResponsePlan, build_response};
 
+/// The most selections of the indexes of one `PUT _mapping`.
+const MAX_SELECTION_COUNT: usize = 10;
+
 pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let name = request
         .route
@@ -292,11 +295,22 @@ pub(super) fn describe_settings(index: &Index) -> Value {
 
 /// Changes no index unless the update is valid for all.
 pub async fn update_mapping(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let body = request.body.clone();
-    if body.is_empty() {
+    if request.body.is_empty() {
         return Err(ApiError::missing_body());
     }
-    let indexes = request.list_indexes().await?;
+    // A concurrent deletion fails the whole change. The next selection omits that index, or fails if the path names it.
+    for _ in 1..MAX_SELECTION_COUNT {
+        let indexes = request.list_indexes().await?;
+        match merge_mappings(request, indexes).await {
+            Err(error) if error.status == StatusCode::NOT_FOUND => {}
+            result => return result,
+        }
+    }
+    merge_mappings(request, request.list_indexes().await?).await
+}
+
+async fn merge_mappings(request: &Request<'_>, indexes: Vec<Index>) -> Result<Response, ApiError> {
+    let body = request.body.clone();
     let cluster_version = request.api.service.get_cluster_version();
     // The coordinator merges again, because a mapping may change meanwhile. It also gets the unchanged indexes, whose
     // mapping other nodes may not use yet.
@@ -361,23 +375,29 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
                 .zip(&updated),
         )?;
     }
-    submit_update(request.api, &indexes, &update).await?;
+    submit_update(request, &indexes, &update).await?;
     Ok(create_json_response(&json!({"acknowledged": true})))
 }
 
+/// Returns whether `error` shows that `index` was deleted after the request had selected it, other than by its name alone.
+/// The deletion then counts as having followed the request.
+fn is_concurrent_deletion(request: &Request<'_>, index: &Index, error: &Error) -> bool {
+    error.kind == ErrorKind::IndexNotFound
+        && request.route.index_name.as_deref() != Some(&index.definition.name)
+}
+
 async fn submit_update(
-    api: &Api,
+    request: &Request<'_>,
     indexes: &[Index],
     update: &SettingsUpdate,
 ) -> Result<(), ApiError> {
     for (position, index) in indexes.iter().enumerate() {
         let name = &index.definition.name;
-        let result = api.service.update_settings(name, update).await;
+        let result = request.api.service.update_settings(name, update).await;
         match result {
             Ok(_) => {}
+            Err(error) if is_concurrent_deletion(request, index, &error) => {}
             Err(error) if position == 0 => return Err(error.into()),
-            // A concurrent deletion counts as having followed the update.
-            Err(error) if error.kind == ErrorKind::IndexNotFound => {}
             Err(error) => {
                 let effect = format!("the {position} indexes before [{name}] were changed");
                 return Err(error.into_partial_failure(&effect).into());
@@ -393,7 +413,7 @@ pub async fn set_indexes_closed(
     is_closed: bool,
 ) -> Result<Response, ApiError> {
     let indexes = request.list_indexes().await?;
-    submit_update(request.api, &indexes, &SettingsUpdate::for_state(is_closed)).await?;
+    submit_update(request, &indexes, &SettingsUpdate::for_state(is_closed)).await?;
     let mut response = json!({"acknowledged": true, "shards_acknowledged": true});
     if is_closed {
         let open_indexes = indexes.iter().filter(|index| !index.definition.is_closed);
@@ -428,13 +448,17 @@ pub async fn maintain_indexes(request: &mut Request<'_>) -> Result<Response, Api
     let is_purge = request.parameters.get_flag("only_expunge_deletes")? || has_segment_limit;
     let mut shard_count = 0;
     for index in request.list_indexes().await? {
-        match request.route.endpoint {
-            Endpoint::Flush => request.api.service.flush_index(&index).await?,
-            Endpoint::ForceMerge if is_purge => request.api.service.purge_index(&index).await?,
-            Endpoint::ForceMerge => request.api.service.force_merge(&index).await?,
-            _ => {}
+        let result = match request.route.endpoint {
+            Endpoint::Flush => request.api.service.flush_index(&index).await,
+            Endpoint::ForceMerge if is_purge => request.api.service.purge_index(&index).await,
+            Endpoint::ForceMerge => request.api.service.force_merge(&index).await,
+            _ => Ok(()),
+        };
+        match result {
+            Ok(()) => shard_count += index.definition.get_shard_count(),
+            Err(error) if is_concurrent_deletion(request, &index, &error) => {}
+            Err(error) => return Err(error.into()),
         }
-        shard_count += index.definition.get_shard_count();
     }
     Ok(create_json_response(
         &json!({"_shards": {"total": shard_count, "successful": shard_count, "failed": 0}}),

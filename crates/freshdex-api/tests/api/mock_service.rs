@@ -44,6 +44,8 @@ pub struct State {
     pub is_partitioned: bool,
     /// The results of the next calls to process 1, which only `fetch_members` lists, and only while there are some.
     pub call_replies: VecDeque<Result<bytes::Bytes>>,
+    /// The calls to process 1 that close a scroll or report a delivery. They take no reply from `call_replies`.
+    pub scroll_reports: Vec<bytes::Bytes>,
     /// Makes `list_process_ids` list process 1 too.
     pub knows_other_process: bool,
     pub call_handler: Option<CallHandler>,
@@ -201,6 +203,11 @@ impl Service for MockService {
         {
             let indexes = &mut self.state.lock().indexes;
             indexes.retain(|name, _| !action.indexes.contains(name));
+        }
+        if let CatalogChange::MergeMappings { index_names, .. } = &change {
+            for name in index_names {
+                self.find_index(name).await?;
+            }
         }
         let CatalogChange::AddNewFields {
             index_id,
@@ -509,8 +516,15 @@ impl Service for MockService {
         self.state.lock().call_handler = Some(handler);
     }
 
-    async fn call_process(&self, _: ProcessId, _: bytes::Bytes) -> Result<bytes::Bytes> {
-        self.state.lock().call_replies.pop_front().unwrap()
+    async fn call_process(&self, _: ProcessId, call: bytes::Bytes) -> Result<bytes::Bytes> {
+        const CLOSE_SCROLLS: u8 = 1;
+        const REPORT_DELIVERY: u8 = 11;
+        let mut state = self.state.lock();
+        if matches!(call[0], CLOSE_SCROLLS | REPORT_DELIVERY) {
+            state.scroll_reports.push(call);
+            return Ok(postcard::to_stdvec(&(200u16, "[]")).unwrap().into());
+        }
+        state.call_replies.pop_front().unwrap()
     }
 
     fn get_node_statistics(&self) -> NodeStatistics {

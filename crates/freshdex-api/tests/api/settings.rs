@@ -91,3 +91,40 @@ async fn refused_update_changes_no_setting() {
     }
     assert_eq!(get_settings(&server).await, expected);
 }
+
+#[tokio::test]
+async fn change_by_a_wildcard_skips_an_index_that_is_deleted_meanwhile() {
+    for (request_line, body, expected_status) in [
+        ("PUT /w*/_settings", r#"{"gc_deletes":"5s"}"#, 200),
+        ("POST /w*/_close", "", 200),
+        (
+            "PUT /w*/_mapping",
+            r#"{"properties":{"color":{"type":"keyword"}}}"#,
+            200,
+        ),
+        ("PUT /w1/_settings", r#"{"gc_deletes":"5s"}"#, 404),
+    ] {
+        let server = TestServer::start().await;
+        for creation_line in ["PUT /w1", "PUT /w2"] {
+            server
+                .send_request(creation_line, "")
+                .await
+                .expect_json(200);
+        }
+        let definition = server.lock_state().indexes["w2"].definition.clone();
+        // The first call lists the indexes.
+        let mut call_count = 0;
+        server.lock_state().call_hook = Some(Box::new(move |state| {
+            call_count += 1;
+            if call_count == 2 {
+                state.indexes.remove("w1");
+            }
+        }));
+        let response = server.send_request(request_line, body).await;
+        response.expect_json(expected_status);
+        let is_changed = server.lock_state().indexes["w2"].definition != definition;
+        // The mock merges no mappings.
+        let expects_change = expected_status == 200 && !request_line.ends_with("_mapping");
+        assert_eq!(is_changed, expects_change, "{request_line}");
+    }
+}
