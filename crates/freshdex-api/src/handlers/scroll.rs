@@ -19,8 +19,8 @@ use crate::route::Endpoint;
 use crate::search::{SearchScope, parse_optional_object};
 use crate::state::parse_search_request;
 use crate::state::{
-    Call, ContextId, FirstIdRequest, PageRequest, PointInTime, ScrollContext, ScrollId,
-    call_all_processes, call_process, check_year_numbers,
+    Call, ContextId, DeliveryGuard, FirstIdRequest, PageRequest, PointInTime, ScrollContext,
+    ScrollId, call_all_processes, call_process, check_year_numbers,
 };
 
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -139,9 +139,19 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         return request.run_until_abandoned(read).await;
     }
     check_overdraft(&request.api.response_budget)?;
-    let read = request.run_until_abandoned(read_next_page(request, page_request));
+    let mut delivery = DeliveryGuard::new(request.api, id.context_id);
+    let read = request.run_until_abandoned(read_next_page(request, page_request, &mut delivery));
     // A page that is abandoned does not count as returned, so the client's repetition gets it.
-    match request.run_while_connected(read).await? {
+    let result = request.run_while_connected(read).await?;
+    // The client may have left while this process was paused.
+    request.run_while_connected(async {}).await?;
+    match &result {
+        Ok(response) if response.status == StatusCode::OK => delivery.is_delivered = true,
+        // The scroll's process has refused the request, so there is no lost page to close the scroll for.
+        Ok(_) if !delivery.sends_report => delivery.request_id = None,
+        _ => {}
+    }
+    match result {
         // The scroll may have moved, and a repetition with this id would move it again.
         Err(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => {
             Err(id.context_id.create_lost_error(&error.reason).into())
@@ -158,6 +168,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
 async fn read_next_page(
     request: &Request<'_>,
     page_request: PageRequest,
+    delivery: &mut DeliveryGuard<'_>,
 ) -> Result<Response, ApiError> {
     let service = &request.api.service;
     let id = page_request.id;
@@ -171,7 +182,7 @@ async fn read_next_page(
         let attempt = async {
             let call = match pending_call.take() {
                 Some(call) => call,
-                None => create_next_page_call(request, page_request).await?,
+                None => create_next_page_call(request, page_request, delivery).await?,
             };
             call_process(request.api, process_id, pending_call.insert(call).clone()).await
         };
@@ -204,8 +215,10 @@ async fn read_next_page(
 async fn create_next_page_call(
     request: &Request<'_>,
     page_request: PageRequest,
+    delivery: &mut DeliveryGuard<'_>,
 ) -> Result<Call, ApiError> {
     let process_id = page_request.id.context_id.process_id;
+    delivery.request_id = None;
     let reply = call_process(request.api, process_id, Call::AllocateRequestId).await?;
     let request_id = serde_json::from_slice(&reply.body).map_err(|error| {
         Error::internal(format!("the request id of a scroll is malformed: {error}"))
@@ -214,7 +227,11 @@ async fn create_next_page_call(
         request_id,
         is_connection_reused: request.is_connection_reused,
     };
-    Ok(Call::ReadNextPage(page_request, origin))
+    delivery.request_id = Some(request_id);
+    Ok(match delivery.sends_report {
+        true => Call::ReadReportedPage(page_request, origin),
+        false => Call::ReadNextPage(page_request, origin),
+    })
 }
 
 /// Returns whether the client can miss a page after `response`, if an unanswered call has moved the scroll.

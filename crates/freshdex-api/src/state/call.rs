@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Api;
+use super::page_deliveries::DeliveryReport;
 use super::point_in_time::{list_points_in_time, search_point_in_time};
-use super::scroll::{allocate_request_id, read_scroll_page};
+use super::scroll::{allocate_request_id, read_scroll_page, record_delivery};
 use super::{ContextId, FirstIdRequest, PageRequest};
 use crate::error::{ApiError, add_error_header};
 use crate::index_permission::IndexPermission;
@@ -51,6 +52,9 @@ pub enum Call {
     AllocateRequestId,
     /// A call of a key with index patterns.
     Restricted(IndexPermission, Box<Call>),
+    /// A [`Self::ReadNextPage`] that a [`Self::ReportDelivery`] follows. From cluster version 5, or within one process.
+    ReadReportedPage(PageRequest, FirstIdRequest),
+    ReportDelivery(DeliveryReport),
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -65,6 +69,8 @@ pub async fn call_process(
     let timeout = match call {
         Call::ReadScroll(_)
         | Call::ReadNextPage(..)
+        | Call::ReadReportedPage(..)
+        | Call::ReportDelivery(_)
         | Call::AllocateRequestId
         | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
         _ => Duration::ZERO,
@@ -173,9 +179,16 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
     let contexts = &api.contexts;
     let format_ids = |ids: Vec<ContextId>| Value::from_iter(ids.iter().map(ContextId::to_string));
     let body = match call {
-        Call::ReadScroll(request) => return read_scroll_page(api, request, None).await,
+        Call::ReadScroll(request) => return read_scroll_page(api, request, None, false).await,
         Call::ReadNextPage(request, origin) => {
-            return read_scroll_page(api, request, Some(origin)).await;
+            return read_scroll_page(api, request, Some(origin), false).await;
+        }
+        Call::ReadReportedPage(request, origin) => {
+            return read_scroll_page(api, request, Some(origin), true).await;
+        }
+        Call::ReportDelivery(report) => {
+            record_delivery(api, report)?;
+            Value::Null
         }
         Call::SearchPointInTime {
             id,

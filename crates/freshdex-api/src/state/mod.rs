@@ -4,6 +4,7 @@
 
 mod background;
 mod call;
+mod page_deliveries;
 mod point_in_time;
 mod registry;
 mod response_builder;
@@ -30,6 +31,7 @@ use crate::metrics::{Metrics, Report, RequestLog};
 pub use crate::context_id::ContextId;
 pub use background::BackgroundThread;
 pub use call::{Call, call_all_processes, call_process};
+pub use page_deliveries::DeliveryGuard;
 pub use point_in_time::PointInTime;
 pub use registry::Registry;
 pub use response_builder::{ResponsePlan, build_response};
@@ -43,7 +45,7 @@ pub use task_progress::Progress;
 
 #[derive(Default)]
 pub struct Contexts {
-    pub scrolls: Registry<tokio::sync::Mutex<ScrollContext>>,
+    pub scrolls: Registry<scroll::SharedScroll>,
     pub points_in_time: Registry<PointInTime>,
     pub tasks: TaskRegistry,
 }

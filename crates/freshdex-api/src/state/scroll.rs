@@ -10,17 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use freshdex_core::ErrorKind;
 use freshdex_core::phases::SearchPhases;
-use freshdex_core::pinned_index::{PinnedIndex, Scroll};
+use freshdex_core::pinned_index::{HOLDER_RETURN_TIMEOUT, PinnedIndex, Scroll};
 use freshdex_core::query::Query;
 use freshdex_core::search::{Hit, PhaseResults, SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::ContextId;
+use super::page_deliveries::{DeliveryReport, PageDeliveries};
 use super::write_search_response;
 use crate::budget::SourceQuota;
 use crate::budget::reserve_response;
@@ -90,8 +91,10 @@ pub struct ScrollContext {
     page_number: u64,
     /// The size of that page, once it was returned.
     returned_hit_count: Option<usize>,
-    /// The requests with a lower id began before that page was returned.
-    return_request_id: u64,
+    /// The request that has that page, until its [report](super::page_deliveries) is processed.
+    unreported_request_id: Option<u64>,
+    /// When that page was last returned.
+    return_time: Instant,
     has_repeated_first_id: bool,
     /// The latest one.
     first_id_request: Option<FirstIdRequest>,
@@ -132,7 +135,8 @@ impl ScrollContext {
             summary,
             page_number: 0,
             returned_hit_count: None,
-            return_request_id: 0,
+            unreported_request_id: None,
+            return_time: Instant::now(),
             has_repeated_first_id: false,
             first_id_request: None,
             has_reconnected: false,
@@ -173,10 +177,6 @@ impl ScrollContext {
             error.status = StatusCode::CONFLICT;
             return Err(error);
         }
-        // The client sent this request without having the page, so it has abandoned the request that got the page.
-        if request.request_id < self.return_request_id {
-            self.returned_hit_count = None;
-        }
         // Beyond the page that the first id names, the client keeps that id, and must get the empty page on any connection.
         let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
             && self.page_number == id.page_number
@@ -185,6 +185,33 @@ impl ScrollContext {
             !request.is_connection_reused && (self.has_reconnected || has_lost_connection);
         self.first_id_request = Some(request);
         self.move_to_page(id)
+    }
+
+    /// Waits for the report of an earlier request than `request_id`, and takes back its page unless that was delivered.
+    async fn settle_page(
+        &mut self,
+        deliveries: &PageDeliveries,
+        context_id: ContextId,
+        request_id: u64,
+        deadline: Instant,
+    ) -> Result<(), ApiError> {
+        let earlier_id = self.unreported_request_id.filter(|id| *id < request_id);
+        if let Some(earlier_id) = earlier_id {
+            (deliveries.wait_for_report(&[earlier_id, request_id], deadline)).await;
+        }
+        if deliveries.find_report(request_id).is_some() {
+            return Err(Error::unavailable("the client has abandoned the request").into());
+        }
+        if let Some(earlier_id) = earlier_id {
+            let is_delivered = deliveries.find_report(earlier_id).ok_or_else(|| {
+                context_id.create_lost_error(
+                    "a node has not reported whether it has delivered the previous page",
+                )
+            })?;
+            self.unreported_request_id = None;
+            self.returned_hit_count = self.returned_hit_count.filter(|_| is_delivered);
+        }
+        Ok(())
     }
 
     async fn run_hit_phases(&self, hits: &[Hit]) -> Result<Option<Box<PhaseResults>>, ApiError> {
@@ -268,27 +295,60 @@ impl ScrollContext {
             .push_raw("}");
         let mut response = output.into_response(StatusCode::OK);
         reserve_response(&api.response_budget, &mut response)?;
-        if self.returned_hit_count.replace(hit_count).is_none() {
-            self.return_request_id = allocate_request_id();
-        }
+        self.returned_hit_count = Some(hit_count);
+        self.return_time = Instant::now();
         Ok(response)
     }
 }
 
+pub struct SharedScroll {
+    context: tokio::sync::Mutex<ScrollContext>,
+    /// Outside the lock, whose holder can wait for a report.
+    deliveries: PageDeliveries,
+}
+
+impl From<ScrollContext> for SharedScroll {
+    fn from(context: ScrollContext) -> Self {
+        Self {
+            context: context.into(),
+            deliveries: PageDeliveries::default(),
+        }
+    }
+}
+
+pub(super) fn record_delivery(api: &Api, report: DeliveryReport) -> Result<(), ApiError> {
+    let scroll = (api.contexts.scrolls).use_context(report.context_id, |current| current)?;
+    scroll.deliveries.record_report(report);
+    Ok(())
+}
+
+/// With `expects_report`, the page counts as returned only once the node of `origin` has reported its delivery.
 pub(super) async fn read_scroll_page(
     api: &Api,
     request: PageRequest,
     origin: Option<FirstIdRequest>,
+    expects_report: bool,
 ) -> Result<Response, ApiError> {
+    let (id, arrival_time) = (request.id, Instant::now());
     let replace_keep_alive = |current| request.keep_alive.unwrap_or(current);
-    let context = api
-        .contexts
-        .scrolls
-        .use_context(request.id.context_id, replace_keep_alive)?;
-    let mut context = context.lock().await;
+    let scroll = (api.contexts.scrolls).use_context(id.context_id, replace_keep_alive)?;
+    let mut context = scroll.context.lock().await;
     match origin {
-        Some(origin) => context.move_once(request.id, origin)?,
-        None => context.move_to_page(request.id)?,
+        Some(origin) => {
+            let deadline = arrival_time.max(context.return_time) + HOLDER_RETURN_TIMEOUT;
+            let deliveries = &scroll.deliveries;
+            (context.settle_page(deliveries, id.context_id, origin.request_id, deadline)).await?;
+            context.move_once(id, origin)?;
+            deliveries.remove_reports_before(origin.request_id);
+        }
+        None => {
+            context.move_to_page(id)?;
+            // A later id shows that the client has the page.
+            context.unreported_request_id = None;
+        }
     }
-    context.read_page(api, request, Instant::now()).await
+    let page = context.read_page(api, request, Instant::now()).await?;
+    context.unreported_request_id =
+        (origin.filter(|_| expects_report)).map(|origin| origin.request_id);
+    Ok(page)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshdex_api::ApiArgs;
 use freshdex_core::Result;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::pinned_index::{PinnedIndex, Scroll};
 use freshdex_core::search::{Hit, SearchRequest, SearchResponse};
 use serde_json::Value;
@@ -294,31 +295,69 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
 }
 
 #[tokio::test]
-async fn request_that_began_before_a_page_was_returned_gets_that_page() {
-    const READ_NEXT_PAGE: u32 = 7;
-    const ALLOCATE_REQUEST_ID: u32 = 8;
-    let (server, request_line) = open_scroll_with_keys(&["a", "b", "c"]).await;
+async fn forwarded_page_is_returned_again_unless_its_delivery_is_reported() {
+    const READ_REPORTED_PAGE: u32 = 10;
+    const REPORT_DELIVERY: u32 = 11;
+    let (server, request_line) = open_scroll_with_keys(&["a", "b", "c", "d"]).await;
     let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
-    let send_call = async |call: Vec<u8>| {
+    let send_call = |call: Vec<u8>| {
         let reply = server.lock_state().call_handler.as_ref().unwrap()(call.into());
-        let (_, body): (u16, Vec<u8>) = postcard::from_bytes(&reply.await.unwrap()).unwrap();
-        serde_json::from_slice::<Value>(&body).unwrap()
+        async {
+            let (status, body): (u16, Vec<u8>) =
+                postcard::from_bytes(&reply.await.unwrap()).unwrap();
+            let body: Value = serde_json::from_slice(&body).unwrap();
+            body["hits"]["hits"][0]["_id"]
+                .as_str()
+                .map_or(status.to_string(), str::to_owned)
+        }
     };
-    let mut keys = Vec::new();
-    for overlapping_count in [3, 1] {
-        let mut request_ids = Vec::new();
-        for _ in 0..overlapping_count {
-            let reply = send_call(postcard::to_stdvec(&ALLOCATE_REQUEST_ID).unwrap()).await;
-            request_ids.push(reply.as_u64().unwrap());
-        }
-        for request_id in request_ids {
-            let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
-            let call = (READ_NEXT_PAGE, page_request, (request_id, false));
-            let page = send_call(postcard::to_stdvec(&call).unwrap()).await;
-            keys.push(page["hits"]["hits"][0]["_id"].clone());
-        }
+    let request_page = |request_id: u64| {
+        let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
+        let call = (READ_REPORTED_PAGE, page_request, (request_id, false));
+        send_call(postcard::to_stdvec(&call).unwrap())
+    };
+    let report_delivery = |request_id: u64, is_delivered: bool| {
+        let call = (REPORT_DELIVERY, (0_u64, number), request_id, is_delivered);
+        send_call(postcard::to_stdvec(&call).unwrap())
+    };
+    // The report precedes the repetition, follows it, and overtakes its own request.
+    assert_eq!(request_page(1).await, "b");
+    report_delivery(1, false).await;
+    assert_eq!(request_page(2).await, "b");
+    let (page, _) = tokio::join!(request_page(3), report_delivery(2, false));
+    assert_eq!(page, "b");
+    let (page, _) = tokio::join!(request_page(4), report_delivery(3, true));
+    assert_eq!(page, "c");
+    report_delivery(5, false).await;
+    assert_eq!(request_page(5).await, "503");
+    // The node of request 4 sends no report.
+    assert_eq!(request_page(6).await, "404");
+}
+
+#[tokio::test]
+async fn forwarding_node_reports_a_delivery_or_closes_the_scroll_during_an_upgrade() {
+    let lost_reply = || Err(freshdex_core::Error::unavailable("no reply"));
+    // The calls are `ReportDelivery` with its flag, and `CloseScrolls`.
+    for (cluster_version, has_lost_reply, expected_call) in [
+        (ClusterVersion::V5, false, [11, 1, 7, 1, 1].as_slice()),
+        (ClusterVersion::V5, true, &[11, 1, 7, 1, 0]),
+        (ClusterVersion::V4, true, &[1, 1, 1, 7]),
+    ] {
+        let server = TestServer::start().await;
+        let replies = [encode_id_reply()].into_iter();
+        let replies = replies.chain(has_lost_reply.then(lost_reply));
+        server.lock_state().call_replies = replies.chain([encode_page_reply(2)]).collect();
+        server.lock_state().knows_other_process = true;
+        server.lock_state().cluster_version = Some(cluster_version);
+        server.send_request(FORWARDED_REQUEST_LINE, "").await;
+        let wait_for_report = async {
+            while server.lock_state().scroll_reports.is_empty() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(60), wait_for_report).await).unwrap();
+        assert_eq!(server.lock_state().scroll_reports, [expected_call]);
     }
-    assert_eq!(keys, ["b", "b", "b", "c"]);
 }
 
 #[tokio::test]
@@ -327,7 +366,6 @@ async fn duplicate_of_a_forwarded_request_does_not_move_the_scroll() {
     let (server, request_line) = open_scroll().await;
     let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
     let mut pages = Vec::new();
-    // The ids follow those that the process has allocated, so each request begins after the previous page.
     for request_id in [5_u64, 5, 4, 5, 6, 5].map(|id| id + (1 << 40)) {
         let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
         let call =

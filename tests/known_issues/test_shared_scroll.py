@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster_harness import ClusterTest, SetupError
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 ROW_COUNT = 2000
 PAGE_SIZE = 20
@@ -12,7 +12,7 @@ MAX_SCROLL_COUNT = 30
 
 
 class SharedScrollTest(ClusterTest):
-    def check_scrolls(self, thread_count: int, scroll_count: int) -> None:
+    def check_scrolls(self, thread_count: int, scroll_count: int, node: int = 0) -> None:
         """Node 0 holds the scrolls, and node 1 owns some of their shards."""
         cluster = self.create_cluster()
         cluster.start_nodes(2)
@@ -22,7 +22,8 @@ class SharedScrollTest(ClusterTest):
         def read_pages(scroll_id: str) -> list[str]:
             row_ids: list[str] = []
             while True:
-                response = cluster.send_request("POST", "/_search/scroll", {"scroll_id": scroll_id, "scroll": "5m"})
+                body = {"scroll_id": scroll_id, "scroll": "5m"}
+                response = cluster.send_request("POST", "/_search/scroll", body, node)
                 if response.status not in (200, 429):
                     raise SetupError(f"expected a page, found {response}")
                 if response.status == 200:
@@ -40,6 +41,8 @@ class SharedScrollTest(ClusterTest):
     def test_one_thread_gets_each_row_once(self) -> None:
         self.check_scrolls(thread_count=1, scroll_count=1)
 
-    @expect_failure
     def test_concurrent_threads_get_each_row_once(self) -> None:
         self.check_scrolls(thread_count=8, scroll_count=MAX_SCROLL_COUNT)
+
+    def test_concurrent_threads_get_each_row_once_through_another_node(self) -> None:
+        self.check_scrolls(thread_count=8, scroll_count=2, node=1)
