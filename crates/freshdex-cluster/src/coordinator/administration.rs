@@ -164,6 +164,15 @@ impl Coordinator {
             Administration::CreateIndex { definition, .. } => self.list_alias_peers(definition),
             _ => Vec::new(),
         };
+        // These give every index of an alias a new version, which concerns only the reads of the unnamed ones.
+        let changes_aliases = matches!(
+            request,
+            Administration::CreateIndex { .. }
+                | Administration::ChangeCatalog {
+                    change: CatalogChange::UpdateAliases(_),
+                    ..
+                }
+        );
         let reply = match request {
             Administration::Expiring {
                 catalog_version,
@@ -259,7 +268,8 @@ impl Coordinator {
         };
         old_versions.retain(|&(index_id, version)| {
             named_index_ids.contains(&index_id)
-                || self.state.find_definition_version(index_id) != Some(version)
+                || (!changes_aliases
+                    && self.state.find_definition_version(index_id) != Some(version))
         });
         let index_ids = old_versions.iter().map(|(index_id, _)| *index_id).collect();
         self.defer_reply(context, index_ids, EarlierWrites::Visible, reply, sender);

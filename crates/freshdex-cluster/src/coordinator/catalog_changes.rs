@@ -1,6 +1,6 @@
 //! Applies changes of aliases and templates. Each is validated completely before the state changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshdex_core::catalog::{
@@ -65,34 +65,50 @@ impl Coordinator {
                     .flat_map(|action| table.match_indexes(&action.indexes));
                 let names = BTreeSet::from_iter(matches.flatten());
                 // A removal takes no writes from an index that it does not name.
-                let is_named = |alias: &str| {
-                    (actions.iter())
-                        .filter(|action| matches!(action.operation, AliasOperation::Add(_)))
-                        .any(|action| action.aliases.iter().any(|name| name == alias))
-                };
-                let holder_ids = self.list_alias_holders(is_named).map(|index| index.id);
-                let index_ids = names.into_iter().filter_map(find_id).chain(holder_ids);
-                index_ids.collect()
+                let additions = actions.iter().filter(|action| {
+                    matches!(
+                        action.operation,
+                        AliasOperation::Add(_) | AliasOperation::AddWithFilter(..)
+                    )
+                });
+                let aliases = additions.flat_map(|action| &action.aliases);
+                let mut index_ids = self.list_implicit_write_indexes(aliases, &names);
+                index_ids.extend(names.into_iter().filter_map(find_id));
+                index_ids
             }
             _ => Vec::new(),
         }
     }
 
-    /// Returns the other indexes that have an alias of `definition`.
+    /// Returns the other indexes from which the aliases of `definition` can take writes.
     pub(super) fn list_alias_peers(&self, definition: &IndexDefinition) -> Vec<IndexId> {
-        if definition.aliases.is_empty() {
-            return Vec::new();
-        }
-        (self.list_alias_holders(|alias| definition.aliases.contains_key(alias)))
-            .filter(|index| index.definition.name != definition.name)
-            .map(|index| index.id)
-            .collect()
+        self.list_implicit_write_indexes(definition.aliases.keys(), &[&definition.name].into())
     }
 
-    /// A change of an alias can redirect the writes of each index that has it.
-    fn list_alias_holders(&self, is_alias: impl Fn(&str) -> bool) -> impl Iterator<Item = &Index> {
-        (self.state.list_named_indexes())
-            .filter(move |index| index.definition.aliases.keys().any(|name| is_alias(name)))
+    /// Returns each index that gets the writes to one of `aliases` until the indexes with `new_names` have that alias too.
+    /// The result is the same afterward. An index with `is_write_index` keeps its role unless a request names it.
+    fn list_implicit_write_indexes<'a>(
+        &self,
+        aliases: impl Iterator<Item = &'a String>,
+        new_names: &BTreeSet<&String>,
+    ) -> Vec<IndexId> {
+        let mut holders = BTreeMap::from_iter(aliases.map(|name| (name, Vec::new())));
+        if holders.is_empty() {
+            return Vec::new();
+        }
+        let indexes = self.state.list_named_indexes();
+        for index in indexes.filter(|index| !new_names.contains(&index.definition.name)) {
+            for (name, alias) in &index.definition.aliases {
+                if let Some(holders) = holders.get_mut(name) {
+                    holders.push((index.id, alias.is_write_index));
+                }
+            }
+        }
+        let find_write_index = |holders: Vec<_>| match holders[..] {
+            [(index_id, None)] => Some(index_id),
+            _ => None,
+        };
+        holders.into_values().filter_map(find_write_index).collect()
     }
 
     pub(super) fn find_named_index(&self, name: &str) -> Result<Index> {

@@ -54,7 +54,15 @@ impl Coordinator {
         if !self.state.has_many_indexes() {
             self.last_planning_time = Time::ZERO;
         }
-        if matches!(reply, Err(_) | Ok(AdministrationReply::Conflict)) {
+        let is_refused = match &reply {
+            // A client that repeats its request after a 504 takes these for the success of the first one.
+            Err(error) => !matches!(
+                error.kind,
+                ErrorKind::AliasNotFound | ErrorKind::IndexAlreadyExists
+            ),
+            Ok(reply) => matches!(reply, AdministrationReply::Conflict),
+        };
+        if is_refused {
             changed_index_ids.clear();
         }
         self.deferred_replies.push(DeferredReply {
