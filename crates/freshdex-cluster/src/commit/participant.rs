@@ -303,6 +303,15 @@ impl ShardParticipant {
         !self.undecided.is_empty()
     }
 
+    /// Returns the age of the oldest undecided prepare, which delays all later batches, and whether it lacks only the
+    /// votes of other shards.
+    pub(crate) fn find_oldest_undecided(&self, context: &Context) -> Option<(Duration, bool)> {
+        let timestamp = self.undecided.first()?;
+        let prepare = &self.pending[timestamp];
+        let is_voted = *timestamp <= self.voted_through || prepare.arrival_time.is_none();
+        Some((prepare.get_age(context), is_voted))
+    }
+
     pub(crate) fn get_oldest_upload_time(&self) -> Option<Time> {
         self.wal.get_oldest_upload_time()
     }

@@ -15,7 +15,7 @@ use super::handover::{RecentSegments, SECTION_RETENTION, SEGMENT_RETENTION, TAIL
 use super::log_policy::{LogPolicy, get_deferred_freeze_interval};
 use super::log_pool::PoolMembership;
 use super::segment_upload::store_segment;
-use super::step_permits::waits_for_flushes;
+use super::step_permits::{BLOCKED_SHARD_DELAY, waits_for_flushes};
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent, StreamMessage};
 use crate::catalog::ShardKey;
@@ -233,7 +233,11 @@ impl Owner {
             return false;
         };
         let host = &self.events.host;
+        let oldest_undecided = self.participant.find_oldest_undecided(context);
         match (host.step_permits).acquire_permit(step, &index.index.definition.schema) {
+            Ok(Some(_)) if oldest_undecided.is_some_and(|(age, _)| age >= BLOCKED_SHARD_DELAY) => {
+                false
+            }
             Ok(Some(_))
                 if waits_for_flushes(
                     &host.config,
@@ -251,7 +255,11 @@ impl Owner {
     pub(super) fn log_due_batch(&mut self, context: &mut Context, engine: &mut Engine) {
         let has_unapplied_batch =
             (engine.applied).is_none_or(|applied| applied.timestamp < self.own_prepare_timestamp);
-        self.step_permit.take_if(|_| !has_unapplied_batch);
+        let waits_for_other_shard = || {
+            (self.participant.find_oldest_undecided(context))
+                .is_some_and(|(age, is_voted)| is_voted && age >= BLOCKED_SHARD_DELAY)
+        };
+        (self.step_permit).take_if(|_| !has_unapplied_batch || waits_for_other_shard());
         if context.state.is_index_closed(self.events.key.index_id) {
             if let Some(timestamp) = self.participant.log_final_freeze(context) {
                 engine.storage.signals.lock().final_freeze = Some(timestamp);

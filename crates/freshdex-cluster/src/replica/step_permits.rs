@@ -4,6 +4,7 @@
 //! shard can exceed a node's memory. So such a step holds a permit until the pressure includes it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_analysis::MAX_WORK;
 use freshdex_core::{FieldId, Schema};
@@ -15,6 +16,10 @@ use crate::NodeConfig;
 
 /// A unit of work produces up to two bytes of postings.
 const MAX_ROW_OUTPUT_BYTES: u64 = 2 * MAX_WORK;
+
+/// A shard whose oldest batch has been undecided this long takes no permit. It returns its own if another shard is the cause,
+/// because that may be red for any time.
+pub(super) const BLOCKED_SHARD_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns whether a step with a permit waits for the flushes, which are due from a quarter of the limit on, because the
 /// heap has no room for what admission pressure would let it add.

@@ -15,14 +15,15 @@ use freshdex_core::query::Query;
 use freshdex_core::search::SearchRequest;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_simulation::catalog_changes::write_rows;
-use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog_versions::{ALIAS, TOPOLOGY, find_coordinator, move_alias};
-use crate::{Fixture, SECOND, run_directed};
+use crate::{Fixture, SECOND, assert_seeds_pass, run_directed};
 
 const INDEX_NAME: &str = "shop";
 const KEYS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -148,17 +149,44 @@ fn change_is_acknowledged_only_after_earlier_writes_are_visible() {
 
 #[test]
 fn repeated_move_of_the_write_index_waits_for_the_former_one() {
+    check_repeated_alias_change(AliasOperation::Add(create_write_alias()));
+}
+
+#[test]
+fn repeated_move_to_a_filtered_write_index_waits_for_the_former_one() {
+    let filter_json = json!({"match_all": {}}).to_string();
+    check_repeated_alias_change(AliasOperation::AddWithFilter(
+        create_write_alias(),
+        filter_json,
+    ));
+}
+
+#[test]
+fn repeated_removal_of_an_alias_waits_for_its_earlier_writes() {
+    check_repeated_alias_change(AliasOperation::Remove { must_exist: None });
+}
+
+fn create_write_alias() -> Alias {
+    Alias {
+        is_write_index: Some(true),
+        ..Alias::default()
+    }
+}
+
+/// `operation` takes the writes of the alias from the index. A removal names that index, and an addition another one.
+fn check_repeated_alias_change(operation: AliasOperation) {
     run_directed(4, TOPOLOGY, async |fixture| {
         create_index(fixture, 3).await?;
         move_alias(&fixture.owner, INDEX_NAME).await?;
-        let alias = Alias {
-            is_write_index: Some(true),
-            ..Alias::default()
+        let is_removal = matches!(operation, AliasOperation::Remove { .. });
+        let index_name = match is_removal {
+            true => INDEX_NAME,
+            false => &fixture.workload.index.definition.name,
         };
         let change = CatalogChange::UpdateAliases(vec![AliasAction {
-            indexes: vec![fixture.workload.index.definition.name.clone()],
+            indexes: vec![index_name.to_owned()],
             aliases: vec![ALIAS.to_owned()],
-            operation: AliasOperation::Add(alias),
+            operation: operation.clone(),
         }]);
         let send_change = || {
             let change = change.clone();
@@ -178,10 +206,112 @@ fn repeated_move_of_the_write_index_waits_for_the_former_one() {
         sleep(SECOND / 10).await;
         drop(send_change());
         sleep(SECOND / 2).await;
-        send_change().await.context("the node is running")??;
+        let result = send_change().await.context("the node is running")?;
+        let error_kind = result.err().map(|error| error.kind);
+        ensure!(
+            error_kind == is_removal.then_some(ErrorKind::AliasNotFound),
+            "{error_kind:?}"
+        );
         let row_count = call_node(&fixture.owner, read_sources).await?.len();
         ensure!(row_count == KEYS.len(), "stale answer: {row_count} rows");
         Ok(())
+    });
+}
+
+/// Holds the segments of every shard but the first for a minute, and sends a write that stays undecided.
+async fn block_index(cluster: &Cluster, gateway: &NodeHandle) -> Result<()> {
+    let index = call_node(gateway, |node| async move {
+        Ok(node.find_index(INDEX_NAME).await?)
+    })
+    .await?;
+    cluster.store.add_rule(60 * SECOND, |request| {
+        let is_segment_put =
+            request.object_kind == ObjectKind::Segment && request.method == Method::Put;
+        (is_segment_put && request.shard_id > Some(0)).then_some(StoreFault::Hold)
+    });
+    drop(gateway.call_node(|node| write_prices(node, index)));
+    Ok(())
+}
+
+async fn create_named_index(
+    gateway: &NodeHandle,
+    name: &'static str,
+    body: Value,
+) -> Result<Index> {
+    call_node(gateway, move |node| async move {
+        let definition = parse_index_definition(name, body.to_string().as_bytes())?;
+        Ok(node.create_index(definition).await?)
+    })
+    .await
+}
+
+#[test]
+fn index_with_a_shared_alias_is_created_beside_a_blocked_one() {
+    run_directed(2, TOPOLOGY, async |fixture| {
+        let create_body = |shard_count| json!({"settings": {"number_of_shards": shard_count}, "aliases": {ALIAS: {}}});
+        create_named_index(&fixture.owner, INDEX_NAME, create_body(3)).await?;
+        create_named_index(&fixture.owner, "second", create_body(1)).await?;
+        block_index(&fixture.workload.cluster, &fixture.owner).await?;
+        sleep(SECOND / 10).await;
+        create_named_index(&fixture.owner, "third", create_body(1)).await?;
+        sleep(70 * SECOND).await;
+        Ok(())
+    });
+}
+
+/// The node has one permit for steps with n-grams.
+#[test]
+fn blocked_shard_delays_no_rebuild_of_another_index() {
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let mut config = create_node_config();
+            config.max_unflushed_bytes = 256 << 20;
+            config.freeze_interval = 120 * SECOND;
+            let cluster = Cluster::start(random, config, 1);
+            cluster.wait_until_green().await?;
+            let gateway = cluster.choose_gateway().await;
+            let set_merges_paused = |is_paused| {
+                call_node(&gateway, move |node| async move {
+                    Ok(node.set_merges_paused(is_paused).await?)
+                })
+            };
+            let start_rebuild = async |name, shard_count: u32| {
+                let mappings = |field_type| json!({"properties": {"price": {"type": field_type}}});
+                let body = json!({"settings": {"number_of_shards": shard_count}, "mappings": mappings("text")});
+                let index = create_named_index(&gateway, name, body).await?;
+                let change = CatalogChange::Rebuild {
+                    index_id: index.id,
+                    action: RebuildAction::Start {
+                        task_number: shard_count.into(),
+                        request_json: json!({"mappings": mappings("search_as_you_type")})
+                            .to_string(),
+                    },
+                    now_millis: 0,
+                };
+                call_node(&gateway, |node| async move {
+                    write_prices(node.clone(), index).await?;
+                    Ok(node.change_catalog(change).await?)
+                })
+                .await
+            };
+            set_merges_paused(true).await?;
+            start_rebuild(INDEX_NAME, 2).await?;
+            start_rebuild("other", 1).await?;
+            sleep(5 * SECOND).await;
+            block_index(&cluster, &gateway).await?;
+            sleep(SECOND * 3).await;
+            set_merges_paused(false).await?;
+            sleep(15 * SECOND).await;
+            let index = call_node(&gateway, |node| async move {
+                Ok(node.find_index("other").await?)
+            })
+            .await?;
+            ensure!(
+                index.definition.schema.find_running_task().is_none(),
+                "the rebuild still runs"
+            );
+            Ok(())
+        })
     });
 }
 
