@@ -36,6 +36,21 @@ pub struct ShardOperations {
 /// side and still read the response, which looks the same.
 pub const DISCONNECTION_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
+/// `gc_deletes` counts from the end of a lease of this duration, at least half of which remains when a write returns.
+pub const DELETE_LEASE_DURATION: Duration = Duration::from_secs(1);
+
+/// Returns those of `shard_ids` whose element of `results` has a delete.
+pub fn list_shards_with_deletes(
+    shard_ids: impl IntoIterator<Item = ShardId>,
+    results: &[Vec<OperationResult>],
+) -> Vec<ShardId> {
+    let shards = shard_ids.into_iter().zip(results);
+    shards
+        .filter(|(_, results)| results.iter().any(|result| result.status.is_delete()))
+        .map(|(shard_id, _)| shard_id)
+        .collect()
+}
+
 /// What tells whether the client of a write may have given up on it, and written newer values since.
 #[derive(Clone, Debug, Default)]
 pub struct WriteOrigin {
@@ -152,6 +167,17 @@ pub trait Service: Send + Sync + 'static {
         _origin: WriteOrigin,
     ) -> Result<Vec<Vec<OperationResult>>> {
         self.write_batch(index, shards).await
+    }
+
+    /// Starts a new [lease](DELETE_LEASE_DURATION) for the deletes on `shard_ids` of a write that began `write_age` ago.
+    /// After a failure, they must not be acknowledged.
+    async fn renew_delete_lease(
+        &self,
+        _index: &Index,
+        _shard_ids: Vec<ShardId>,
+        _write_age: Duration,
+    ) -> Result<()> {
+        Ok(())
     }
 
     /// Reads all keys at one timestamp.

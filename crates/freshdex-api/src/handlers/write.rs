@@ -5,13 +5,16 @@
 use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use freshdex_core::Error;
 use freshdex_core::catalog::Access;
 use freshdex_core::json::decode_text;
 use freshdex_core::operation::{OperationResult, OperationStatus};
-use freshdex_core::service::{Index, IndexId, ShardOperations, WriteOrigin};
+use freshdex_core::service::{
+    Index, IndexId, ShardOperations, WriteOrigin, list_shards_with_deletes,
+};
 use futures::future::join_all;
 use http::StatusCode;
 
@@ -28,8 +31,8 @@ use crate::route::{Endpoint, Route};
 use crate::scheduler::defer_completion;
 use crate::state::Api;
 use crate::write::{
-    Action, ActionMetadata, Batch, BatchResult, Bulk, ItemDecisions, ResponseFormat, Target,
-    list_returned_fields,
+    Action, ActionMetadata, Batch, BatchResult, Bulk, ItemDecisions, PendingDeletes,
+    ResponseFormat, Target, list_returned_fields, renew_delete_leases,
 };
 
 /// Writing one item of a response takes as long as parsing about this many bytes.
@@ -113,6 +116,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         results.retain(|result| !is_outdated(result));
     }
     drop(body);
+    renew_delete_leases(&*api.service, &mut bulk.batches, &mut results).await;
     // As in OpenSearch, a name that cannot be written to, such as an alias without a write index, fails only its items.
     let is_resolved = |batch: &Batch| batch.writes_to(batch.get_index_name());
     if let Some(error) = find_common_error(&results)
@@ -408,6 +412,8 @@ async fn send_batch(
             .await?
         }
     }
+    let start_time = Instant::now();
+    let shard_ids = Vec::from_iter(shards.iter().map(|shard| shard.shard_id));
     let results = match parsed_body {
         None => send_operations(request, index, shards, 0).await?,
         Some(body) => {
@@ -425,6 +431,13 @@ async fn send_batch(
             .await?
         }
     };
+    let shard_ids = list_shards_with_deletes(shard_ids, &results);
+    batch.pending_deletes = (!shard_ids.is_empty()).then(|| PendingDeletes {
+        index: index.clone(),
+        shard_ids,
+        start_time,
+        grant_time: Instant::now(),
+    });
     let mut failures = results
         .iter()
         .flatten()

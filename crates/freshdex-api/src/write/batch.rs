@@ -14,6 +14,7 @@ use freshdex_core::operation::{Condition, SemanticsVersion};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, IndexDefinition, ShardId};
 
+use super::PendingDeletes;
 use super::item::{ItemEncoder, ItemRequest};
 use super::new_fields::NewFields;
 use super::update::{UpdateForm, encode_update};
@@ -69,6 +70,7 @@ pub struct Batch {
     pub needs_index: bool,
     /// Unset once a part of the request may have been applied. A malformed source then fails only its item.
     pub(super) may_refuse_request: bool,
+    pub pending_deletes: Option<PendingDeletes>,
 }
 
 pub(super) enum SourceError {
@@ -117,6 +119,7 @@ impl Batch {
             analysis_work: 0,
             needs_index: false,
             may_refuse_request: true,
+            pending_deletes: None,
             buffers: vec![ShardBuffer::default(); shard_count],
             buffer_capacity_bytes: body_bytes / shard_count.min(item_count).max(1) * 5 / 4 + 128,
         }

@@ -14,7 +14,7 @@ pub(crate) mod record;
 mod resolution;
 pub(crate) mod sequencer;
 pub(crate) mod staging;
-mod steady_clock;
+pub(crate) mod steady_clock;
 pub(crate) mod tally;
 mod votes;
 

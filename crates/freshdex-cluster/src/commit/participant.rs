@@ -21,7 +21,7 @@ use super::history::History;
 use super::log_bounds::LogBounds;
 use super::record::{LogRecord, ReplayedLog, ReplayedPrepare};
 use super::resolution::{ORPHAN_TIMEOUT, ResolutionTimer, estimate_transfer_duration};
-use super::steady_clock::{SteadyClock, get_running_time};
+use super::steady_clock::{LeaseTerms, SteadyClock, get_running_time};
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet, find_collector};
 use super::{
@@ -224,6 +224,21 @@ impl ShardParticipant {
             let deadline = now + context.config.write_timeout * 2;
             (self.steady_clock).add_batch(now, prepare_timestamp, retention, deadline);
         }
+    }
+
+    /// Notes that the batch with `commit_timestamp` has deleted a key.
+    pub(crate) fn record_deletes(&mut self, commit_timestamp: Timestamp) {
+        self.steady_clock.record_deletes(commit_timestamp);
+    }
+
+    /// Returns the granting epoch, or `None` if the deletes may have expired.
+    pub(crate) fn grant_delete_lease(
+        &mut self,
+        context: &Context,
+        terms: LeaseTerms,
+    ) -> Option<Epoch> {
+        let is_granted = (self.steady_clock).grant_lease(get_running_time(context), terms);
+        is_granted.then_some(self.epoch)
     }
 
     /// Makes later prepares continue from `steady_time`, which the shard's manifest or log holds.

@@ -8,9 +8,9 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result};
-use freshdex_runtime::Runtime;
+use freshdex_runtime::{Runtime, Time};
 use freshdex_wal::Store;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use super::Publication;
@@ -45,6 +45,8 @@ pub(crate) struct CoordinatorHost {
     /// Only kept for stale reads.
     pub last_confirmed_view: ArcSwapOption<ViewContent>,
     pub stale_read_count: AtomicU64,
+    /// When a lease holder sent the last publication or extension that this node has received.
+    pub last_contact_time: Mutex<Time>,
     /// Set while this node is unhealthy.
     pub(super) diagnosis: ArcSwapOption<Diagnosis>,
     /// The `f32` of [`Self::get_packet_loss_ratio`].
@@ -73,6 +75,7 @@ impl CoordinatorHost {
             views: Views::default(),
             last_confirmed_view: ArcSwapOption::empty(),
             stale_read_count: AtomicU64::new(0),
+            last_contact_time: Mutex::default(),
             diagnosis: ArcSwapOption::empty(),
             loss_ratio_bits: AtomicU32::new(0),
             verified_peers: ArcSwap::default(),

@@ -197,6 +197,12 @@ impl Subscriber {
             return;
         }
         self.coordinator_clock_micros = self.coordinator_clock_micros.max(timing.clock_micros);
+        let age_micros = context
+            .read_clock()
+            .saturating_sub(self.coordinator_clock_micros);
+        *self.host.last_contact_time.lock() = context
+            .now
+            .saturating_sub(Duration::from_micros(age_micros));
         for index_id in std::mem::take(&mut self.unconfirmed_ids) {
             let index = self.publication.indexes.get(&index_id);
             (self.confirmed).extend(index.map(|index| (index_id, index.read_timestamp)));

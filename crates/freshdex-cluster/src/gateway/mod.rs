@@ -7,6 +7,7 @@ mod admission;
 mod catalog_confirmation;
 pub(crate) mod commit_confirmation;
 mod definition;
+pub(crate) mod delete_lease;
 mod expansion;
 mod export;
 mod forecast;

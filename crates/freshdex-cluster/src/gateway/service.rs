@@ -18,7 +18,7 @@ use freshdex_core::schema::rebuild::RebuildProgress;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
     CallHandler, ClusterStatus, Index, IndexId, MemberList, NodeStatistics, ProcessId,
-    ReportSource, Service, ShardOperations, TierStatistics, WriteOrigin,
+    ReportSource, Service, ShardOperations, TierStatistics, WriteOrigin, list_shards_with_deletes,
 };
 use freshdex_core::snapshot::SnapshotService;
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
@@ -26,6 +26,7 @@ use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::admission::Admission;
+use super::delete_lease::DeleteLease;
 use super::expansion::has_expanding_text;
 use super::forwarding::ForwardedCall;
 use super::write_request::{WriteReply, WriteRequest};
@@ -143,6 +144,7 @@ impl Gateway {
         let (reply, receiver) = oneshot::channel();
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let round = self.commit_confirmation.request_round();
+        let shard_ids = Vec::from_iter(operations.iter().flatten().map(|shard| shard.shard_id));
         let mut request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
@@ -179,7 +181,15 @@ impl Gateway {
                 "the node is stopping",
             ))
         })?;
-        self.confirm_commit(index, round, reply.send_time).await?;
+        let shard_ids = list_shards_with_deletes(shard_ids, &reply.results);
+        let lease = DeleteLease::new(
+            index,
+            shard_ids,
+            Some(reply.commit_timestamp),
+            reply.send_time,
+        );
+        let confirmation = self.confirm_commit(index, round, reply.send_time);
+        Box::pin(self.run_with_lease(lease, confirmation)).await?;
         Ok(reply)
     }
 
@@ -390,6 +400,17 @@ impl Service for Gateway {
             .submit_write(index, Some(shards), origin)
             .await?
             .results)
+    }
+
+    async fn renew_delete_lease(
+        &self,
+        index: &Index,
+        shard_ids: Vec<ShardId>,
+        write_age: Duration,
+    ) -> Result<()> {
+        let send_time = self.runtime.get_time().saturating_sub(write_age);
+        let lease = DeleteLease::new(index, shard_ids, None, send_time);
+        self.run_with_lease(lease, async { Ok(()) }).await
     }
 
     fn get_cluster_version(&self) -> ClusterVersion {

@@ -31,6 +31,7 @@ use crate::gateway::forwarding::ForwardedCall;
 use crate::gateway::monitoring::StatisticsRequest;
 use crate::replica::ReplicaHost;
 use crate::replica::client_read::ClientRead;
+use crate::replica::delete_leases::DeleteLeaseRequest;
 use crate::replica::disk_comparison::DiskProbeRequest;
 use crate::replica::doc_value_request::DocValueRequest;
 use crate::replica::export::ExportRequest;
@@ -200,6 +201,9 @@ impl Node {
             }
             RequestKind::Capacity => {
                 endpoint.serve_call::<CapacityRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::DeleteLease => {
+                endpoint.serve_call::<DeleteLeaseRequest>(replicas, from, call_id, body)
             }
             RequestKind::DiskProbe => {
                 endpoint.serve_call::<DiskProbeRequest>(replicas, from, call_id, body)

@@ -359,6 +359,7 @@ impl Replica {
             (
                 ReplicaEvent::Uploaded(_)
                 | ReplicaEvent::ConfirmationNeeded(..)
+                | ReplicaEvent::DeleteLeaseRequested(..)
                 | ReplicaEvent::SharedUploadEnded(_)
                 | ReplicaEvent::Pool(..)
                 | ReplicaEvent::Applied(_)

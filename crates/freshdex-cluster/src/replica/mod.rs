@@ -4,6 +4,7 @@ mod cache_cleanup;
 mod catch_up;
 pub(crate) mod client_read;
 mod deferred_requests;
+pub(crate) mod delete_leases;
 mod disk_budget;
 pub(crate) mod disk_comparison;
 pub(crate) mod doc_value_request;
@@ -60,6 +61,7 @@ use tokio::sync::oneshot;
 
 use self::cache_cleanup::CacheCleaner;
 use self::deferred_requests::{DeferredMessages, DeferredRequests};
+use self::delete_leases::{DeleteLeaseRequest, Grantors};
 use self::engine::ApplyProgress;
 use self::epoch_confirmation::EpochConfirmation;
 pub(crate) use self::epoch_confirmation::{EpochMessage, ShardEpochs, Witnesses};
@@ -96,6 +98,8 @@ pub(crate) enum ReplicaEvent {
     TakenOver(Box<Takeover>),
     /// A segment of these epochs is stored. Concerns the node, whichever shard it is addressed to.
     ConfirmationNeeded(ShardEpochs, oneshot::Sender<()>),
+    /// Concerns the node, whichever shard it is addressed to.
+    DeleteLeaseRequested(DeleteLeaseRequest, oneshot::Sender<Result<Grantors>>),
     Uploaded(LogPosition),
     /// Concerns the index, whichever shard it is addressed to.
     SharedUploadEnded(SharedUpload),
@@ -415,6 +419,9 @@ impl ReplicaSet {
         }
         if let ReplicaEvent::ConfirmationNeeded(epochs, confirmation) = event {
             return (self.epoch_confirmation).start_query(context, epochs, confirmation);
+        }
+        if let ReplicaEvent::DeleteLeaseRequested(request, reply) = event {
+            return drop(reply.send(self.grant_delete_lease(context, &request)));
         }
         if let ReplicaEvent::SharedUploadEnded(upload) = event {
             return self.complete_shared_upload(context, key.index_id, upload);

@@ -374,6 +374,9 @@ impl Owner {
             {
                 commit_duration = duration;
             }
+            if results.iter().any(|result| result.status.is_delete()) {
+                self.participant.record_deletes(commit_timestamp);
+            }
             let is_relayed = (batch_id.gateway != context.node_id || context.is_large_cluster())
                 && results.len() <= MAX_RELAYED_RESULT_COUNT
                 && results.iter().all(|result| result.detail.is_none());

@@ -64,7 +64,10 @@ pub(super) async fn store_segment(
         match segment.upload_segment(&host.control_store).await {
             UploadOutcome::Stored if has_fragments && has_ended_epoch(members).await => false,
             UploadOutcome::Stored if !host.config.confirms_stored_segments => true,
-            UploadOutcome::Stored => confirm_stored_segment(host, members, is_pooled).await,
+            UploadOutcome::Stored => {
+                let fenced_count = fence_replaced_members(host, members, is_pooled).await;
+                members.is_empty() || fenced_count < members.len()
+            }
             UploadOutcome::ReadBack if is_pooled => {
                 list_unconfirmed_members(members, true).await.is_empty()
             }
@@ -99,20 +102,20 @@ pub(super) async fn store_segment(
     is_stored
 }
 
-/// Fences the `members` whose seal can have preceded this call. Returns `false` if those are all.
-async fn confirm_stored_segment(
+/// Fences the `members` whose seal can have preceded this call. Returns their number.
+pub(super) async fn fence_replaced_members(
     host: &ReplicaHost,
     members: &[(EventSender, Epoch)],
     is_pooled: bool,
-) -> bool {
+) -> usize {
     let Some((events, _)) = members.first() else {
-        return true;
+        return 0;
     };
     let cluster_version = host.endpoint.state.load().get_cluster_version();
     let read_manifests = async {
         let unconfirmed = list_unconfirmed_members(members, is_pooled).await;
         (unconfirmed.iter()).for_each(|events| events.send_event(ReplicaEvent::Fenced));
-        unconfirmed.len() < members.len()
+        unconfirmed.len()
     };
     // A coordinator of an earlier release answers on its lease alone.
     if cluster_version < ClusterVersion::V5 {
@@ -127,8 +130,8 @@ async fn confirm_stored_segment(
     };
     tokio::select! {
         biased;
-        Ok(()) = confirmation => true,
-        is_confirmed = read_after_timeout => is_confirmed,
+        Ok(()) = confirmation => 0,
+        fenced_count = read_after_timeout => fenced_count,
     }
 }
 

@@ -146,13 +146,14 @@ pub(crate) enum RequestKind {
     FlushSample,
     Forecast,
     Capacity,
+    DeleteLease,
 }
 
 impl RequestKind {
     pub(crate) fn get_lane(self) -> Lane {
         match self {
             Self::Staging => Lane::Write,
-            Self::CatalogRound => Lane::Coordination,
+            Self::CatalogRound | Self::DeleteLease => Lane::Coordination,
             _ => Lane::Read,
         }
     }

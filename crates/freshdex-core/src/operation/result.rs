@@ -42,6 +42,11 @@ impl OperationStatus {
         )
     }
 
+    /// Returns whether the shard now remembers the version of a deleted key.
+    pub fn is_delete(self) -> bool {
+        matches!(self, Self::Deleted | Self::NotFound)
+    }
+
     /// Returns whether the client is to repeat the operation.
     #[inline]
     pub fn is_refusal(self) -> bool {

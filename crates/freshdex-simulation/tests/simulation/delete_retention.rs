@@ -8,7 +8,7 @@ use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode
 use freshdex_core::service::ShardOperations;
 use freshdex_runtime::Environment;
 use freshdex_simulation::catalog_changes::write_rows;
-use freshdex_simulation::cluster::{Cluster, create_node_config};
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::snapshots::update_settings;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
@@ -30,34 +30,36 @@ async fn create_index(cluster: &Cluster, retention: Duration) -> Result<()> {
     Ok(())
 }
 
-/// Sends one operation with an external version until it is acknowledged.
+/// Sends one operation with an external version, and returns its status if it is acknowledged.
+fn send_version(
+    gateway: &NodeHandle,
+    kind: OperationKind,
+    version: u64,
+) -> impl Future<Output = Option<OperationStatus>> + use<> {
+    let mut encoded = Vec::new();
+    let condition = Condition::External(version);
+    encode_operation(&mut encoded, kind, condition, "key", |_| anyhow::Ok(())).unwrap();
+    let call = gateway.call_node(|node| async move {
+        let index = node.find_cached_index("changes").await?;
+        let operations = ShardOperations {
+            shard_id: index.definition.route_key("key"),
+            operation_count: 1,
+            encoded: encoded.into(),
+        };
+        node.write_batch(&index, vec![operations]).await
+    });
+    async { Some(call.await?.ok()?[0][0].status) }
+}
+
+/// Repeats [`send_version`] until it is acknowledged.
 async fn write_version(
     cluster: &Cluster,
     kind: OperationKind,
     version: u64,
 ) -> Result<OperationStatus> {
     loop {
-        let mut encoded = Vec::new();
-        encode_operation(
-            &mut encoded,
-            kind,
-            Condition::External(version),
-            "key",
-            |_| anyhow::Ok(()),
-        )?;
-        let mut operations = vec![ShardOperations {
-            shard_id: 0,
-            operation_count: 1,
-            encoded: encoded.into(),
-        }];
-        let gateway = cluster.choose_gateway().await;
-        let call = gateway.call_node(|node| async move {
-            let index = node.find_index("changes").await?;
-            operations[0].shard_id = index.definition.route_key("key");
-            node.write_batch(&index, operations).await
-        });
-        if let Some(Ok(response)) = call.await {
-            return Ok(response[0][0].status);
+        if let Some(status) = send_version(&cluster.choose_gateway().await, kind, version).await {
+            return Ok(status);
         }
         sleep(SECOND / 10).await;
     }
@@ -227,4 +229,68 @@ fn retention_counts_from_an_acknowledgement_that_a_stall_has_delayed() {
             Ok(other_write.await?.context("the gateway was killed")??)
         })
     });
+}
+
+/// Stalls the requests for the lease record, so that a delete commits and its gateway waits. `pause_duration` pauses that gateway
+/// meanwhile. Each node is the gateway in some seed, so it is also the shard's owner, or the coordinator.
+fn check_late_acknowledgement(
+    retention: Duration,
+    pause_duration: Option<Duration>,
+    needs_acknowledgement: bool,
+) {
+    assert_seeds_pass(6, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            create_index(&cluster, retention).await?;
+            cluster.wait_until_green().await?;
+            sleep(5 * SECOND).await;
+            let gateway = cluster
+                .find_node(seed as usize % 3)
+                .context("the node is running")?;
+            let stall_duration = pause_duration.map_or(9 * SECOND, |_| SECOND / 2);
+            cluster.store.add_rule(stall_duration, |request| {
+                (request.object_kind == ObjectKind::Lease).then_some(StoreFault::Hold)
+            });
+            let start_time = Instant::now();
+            let delete = tokio::spawn(send_version(&gateway, OperationKind::Delete, 10));
+            if let Some(duration) = pause_duration {
+                sleep(SECOND * 2 / 5).await;
+                gateway.process.pause_process(duration);
+            }
+            let is_acknowledged = delete.await?.is_some();
+            ensure!(
+                start_time.elapsed() >= pause_duration.unwrap_or(stall_duration),
+                "incomplete schedule: the fault did not delay the delete"
+            );
+            ensure!(
+                is_acknowledged || !needs_acknowledgement,
+                "the delete has failed"
+            );
+            if is_acknowledged {
+                // The owner's clock rate is wrong by up to 2.3%.
+                sleep(retention * 9 / 10).await;
+                let status = write_version(&cluster, OperationKind::Index, 5).await?;
+                ensure!(
+                    status == OperationStatus::VersionConflict,
+                    "forgotten delete: {status:?}"
+                );
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn late_acknowledgement_after_a_stall_of_the_lease_record_starts_the_retention() {
+    check_late_acknowledgement(6 * SECOND, None, true);
+}
+
+#[test]
+fn late_acknowledgement_after_a_pause_starts_the_retention() {
+    check_late_acknowledgement(30 * SECOND, Some(12 * SECOND), true);
+}
+
+#[test]
+fn late_acknowledgement_is_withheld_after_a_pause_beyond_the_retention() {
+    check_late_acknowledgement(6 * SECOND, Some(12 * SECOND), false);
 }
