@@ -7,7 +7,17 @@ Health is green, but a shard is still being taken over when the 15 s for a recov
 Rebalancing then moves owners in successive rounds, some of them twice. Each handover takes 1.2-2.5 s on this store, and one is still running at the deadline.
 It fails alike with and without the confirmation of epochs by renewals. Whether the shared commits of the manifest lengthen a handover was not measured.
 
-**No fix was built.** A fix must reach the balanced placement in fewer rounds, or shorten a handover.
+Seed 230 of 300 showed it again on five nodes with many small indexes. Two shards moved to another owner and back, because the owners' totals were evened out while replicas still moved.
 
-**No test.** `FRESHDEX_SIMULATION_SEEDS=20000` with the filter `on_each_store` runs 1,000 seeds.
-A directed restart after one node's absence did not show it, with 36-72 shards on 3-5 nodes.
+**Failed attempt.** The planner ran on 300 random placements of 11 indexes on five nodes, with three steps per takeover and two per opened standby.
+
+| While a replica moves | Last step with a change: mean, maximum | Handovers | Returns to a former owner |
+|---|---|---|---|
+| As today | 18.5, 39 | 19.0 | 1.5 |
+| Owners move only to even out their own index | 18.6, 39 | 13.1 | 0.1 |
+| No owner moves | 18.7, 39 | 13.7 | 0.1 |
+
+Both save a third of the handovers, and neither ends sooner, also if takeovers count as moves. So neither was merged. The duration probably comes from the replicas' own rounds: a shard has one move at a time, and an index one swap.
+A fix must compute the final placement at once.
+
+**Tests.** `known_issue_rebalancing_after_a_restart_needs_many_rounds` runs the planner alone. `FRESHDEX_SIMULATION_SEEDS=20000` with the filter `on_each_store` runs 1,000 seeds.

@@ -335,3 +335,82 @@ fn large_catalog_replaces_standbys_only_after_the_delay_and_up_to_the_replica_li
         [MAX_REPLICA_COUNT; 2]
     );
 }
+
+/// Plans five nodes with eleven indexes after a restart that has left the replicas on random nodes. A takeover lasts
+/// three steps, and a standby opens in two. Returns the last step that changes the placement.
+fn count_rebalancing_steps(seed: u64) -> usize {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut state = create_state(16);
+    for index_id in 1..=10 {
+        let mut index = state.indexes[&0].clone();
+        index.index.id = index_id;
+        index.shards.truncate(random.random_range(1..=3));
+        state.indexes.insert(index_id, index);
+    }
+    converge_placement(&mut state, 0..5, 0);
+    for placement in state
+        .indexes
+        .values_mut()
+        .flat_map(|index| &mut index.shards)
+    {
+        let owner = random.random_range(0..5);
+        placement.owner = Some(NodeId(owner));
+        placement.standbys = vec![NodeId((owner + random.random_range(1..5)) % 5)];
+    }
+    let (mut open_steps, mut active_steps) = (BTreeMap::new(), BTreeMap::new());
+    let mut last_step = 0;
+    for step in 0..60 {
+        open_steps
+            .retain(|&(key, node_id), _| state.find_placement(key).unwrap().has_replica(node_id));
+        for (key, placement) in state.list_placements() {
+            active_steps
+                .entry((key, placement.epoch))
+                .or_insert(step + 3);
+            for replica in placement.list_replicas() {
+                open_steps.entry((key, replica)).or_insert(step + 2);
+            }
+        }
+        let is_reached =
+            |due_step: Option<&usize>| due_step.is_some_and(|due_step| *due_step <= step);
+        let get_condition = |key, placement: &Placement| {
+            let is_open = |replica: &NodeId| is_reached(open_steps.get(&(key, *replica)));
+            let open_replicas = Vec::from_iter(placement.list_replicas().filter(is_open));
+            ShardCondition {
+                is_owner_active: is_reached(active_steps.get(&(key, placement.epoch))),
+                has_been_active: true,
+                size_bytes: Some(0),
+                serving_replicas: open_replicas.clone(),
+                open_replicas,
+                ..Default::default()
+            }
+        };
+        let input = PlacementInput {
+            usable_nodes: state.members.keys().copied().collect(),
+            get_severity: &|_| Severity::Healthy,
+            has_silent_member: false,
+            recent_loss_count: 0,
+            max_replica_count: MAX_REPLICA_COUNT,
+            clock_micros: 0,
+            excluded_nodes: BTreeSet::new(),
+            get_free_cache_bytes: &|_| 0,
+            get_condition: &get_condition,
+        };
+        let revision = state.revision;
+        update_placement(&mut state, &input, |_| true);
+        if state.revision != revision {
+            last_step = step;
+        }
+    }
+    last_step
+}
+
+/// With a limit per key a step is about half a second, and the election and the last handover take 7 of the 15 s.
+#[test]
+#[should_panic(expected = "known issue: the placement still changes")]
+fn known_issue_rebalancing_after_a_restart_needs_many_rounds() {
+    let step_count = (0..20).map(count_rebalancing_steps).max().unwrap();
+    assert!(
+        step_count <= 16,
+        "known issue: the placement still changes in step {step_count}"
+    );
+}
