@@ -13,7 +13,7 @@ The results are of commit a354eb9c, unless a row names 0.3.0 ("old"). A lead's n
 | connectors: SIGHUP with narrower patterns | No leak. All of the key's scrolls and points in time get 404, also those on an index that it still covers |
 | connectors: django-haystack | 1,200 random searches against OpenSearch. 8 have other rows, all with a capitalized fuzzy word under `snowball`: the known issue about prefixes applies to fuzzy words too. 4 have other fragment edges |
 | connectors: network partitions | No wrong answer in 85 cuts of inbound peer links and of the store |
-| connectors 4: a wildcard and a deleted index | Still there. 63 of 645 `PUT /w*/_settings` got 404, and the other indexes kept their value. Searches and counts never failed. No test |
+| connectors 4: a wildcard and a deleted index | A find: "wildcard change fails beside deletion". Searches and counts never failed |
 | connectors 5: `max_docs` with noops | Not a fault. OpenSearch gives the same rows with a `scroll_size` of 1 or 2 |
 | connectors 8: `{"index": []}` in `_msearch` | Fixed. It selects all indexes, as in OpenSearch (`test_multi_search_headers.py`) |
 | search: `knn` pages on near-identical vectors; a named `knn` on a point in time | No disagreement in 7,392 searches during flushes and merges. Recall was not measured. Under an alias's filter the name is lost: "alias filters" |
@@ -57,6 +57,9 @@ The fixed ones have cases in `tests/compatibility/combination_cases.py`.
 | A delete's retention starts at its prepare | "store stall expires delete" |
 | The expansion permits are shared by all indexes | "red index blocks other indexes" |
 | histories: `wait_for_end` misses a task that another one follows | "next rebuild hides outcome" |
+| `defer_reply` skips the barrier for errors | "repeated alias removal skips barrier" |
+| `list_alias_peers` includes a red index | "shared alias waits for red index" |
+| A blocked shard keeps a node's only step permit | "blocked shard keeps step permit" |
 
 ### Tried, no violation
 
@@ -84,9 +87,6 @@ The fixed ones have cases in `tests/compatibility/combination_cases.py`.
 
 - logs 1, 3, 5, 7-9, 11 and 12, which need a pool of 0.3.0 with a lost object, or concern only messages.
 - logs 10. By the code, `may_have_pool` in `replica/recovery.rs` also turns that proof off in a new cluster with 16 or more indexes. It only matters while a manifest is missing.
-- A repeated `DELETE /{index}/_alias/{name}` after a 504 should get 404 before the earlier writes have committed, because `defer_reply` skips the barrier for errors.
-- Creating an index with a template's shared alias should get 504 while another index with that alias is red (`list_alias_peers`).
-- A blocked shard can keep a node's only step permit (`replica/step_permits.rs`), which would stall other indexes' rebuilds.
 - Restores to a time across the recovery of a full cache in memory; several store endpoints; catch-up behind more than 512 MiB.
 - writes: the differences from OpenSearch, and a dynamic object during a rebuild into `geo_point`.
 
@@ -150,5 +150,5 @@ The other leads of `snapshots` and `upgrade` are in [backup-leads.md](backup-lea
 
 ## Scripts of earlier bugs
 
-- A drain while another node's GETs and LISTs fail left no write succeeding for 50 s in 1 of 6 runs. That node may have become [the coordinator](coordinator-get-failures-stop-writes.md), which was not recorded.
+- A drain while another node's GETs and LISTs fail left no write succeeding for 50 s in 1 of 6 runs. After the fix for [the coordinator's GETs](coordinator-get-failures-stop-writes.md), 0 of 24 runs failed, against 4 of 12 before it. Which node was the coordinator was not recorded.
 - While the one of four store endpoints that has `cluster/state` is down, searches fail, because each waits for a GET of it. With `--trust-voters`, none of 693 failed.
