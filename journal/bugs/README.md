@@ -470,7 +470,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Enabling a template's nested field counted its properties twice](new-marker-becomes-fields.md)
 - [A template with a deep stored-only field could create no index](new-marker-exceeds-path-limits.md)
 - [A clone of a running coordinator's memory answers stale reads (open)](new-memory-clone-stale-read.md)
-- [A kill during the retry of a quarantined index reset its crash count (open)](new-memory-retry-crash-loop.md)
+- [A kill during the retry of a quarantined index reset its crash count](new-memory-retry-crash-loop.md)
 - [A script gets 400 if it stores a merged map in a mapped object and a new one](new-merged-map-in-new-object-refused.md)
 - [A minority kept the lease if a partition started during a restart](new-minority-keeps-lease-in-restart.md)
 - [A brief absence of a manifest and one WAL segment needs an operator](new-missing-manifest-and-segment-need-repair.md)

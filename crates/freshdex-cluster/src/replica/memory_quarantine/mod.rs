@@ -29,7 +29,7 @@ use crate::flow::heap_pressure::compute_heap_pressure;
 
 /// The index of the mark: the result of [`encode_mark`], or 0.
 const MARKED_BYTES: usize = 0;
-/// The index of the number of processes that have ended with the mark.
+/// The index of the number of processes that have ended with the mark, with [`KILLED_RETRY_FLAG`].
 const CRASH_COUNT: usize = 1;
 /// The index of the mark of the last of them.
 const INSUFFICIENT_BYTES: usize = 2;
@@ -37,8 +37,12 @@ const INSUFFICIENT_BYTES: usize = 2;
 /// Set in a mark for [`MemoryLimit::Configured`].
 const CONFIGURED_LIMIT_FLAG: u64 = 1 << 63;
 
+/// Set in the crash count once a retry was killed without the mark. That kill may have had another cause, but a second
+/// such retry shows a loop.
+const KILLED_RETRY_FLAG: u64 = 1 << 63;
+
 const MAX_CRASH_COUNT: u64 = 2;
-/// The crash count during the retry. A crash raises it and makes the quarantine permanent, and any other exit resets it.
+/// The crash count during the retry. A crash raises it and makes the quarantine permanent.
 const RETRY_CRASH_COUNT: u64 = MAX_CRASH_COUNT + 1;
 /// Leaves time to open the index within the minute in which a node must recover from ordinary kills.
 const RETRY_DELAY: Duration = Duration::from_secs(20);
@@ -86,12 +90,14 @@ impl MemoryMarker {
             words[CRASH_COUNT].fetch_add(1, SeqCst);
         }
         let (insufficient_bytes, limit) = decode_mark(words[INSUFFICIENT_BYTES].load(SeqCst));
-        if usage.get_total_bytes(limit) / 5 * 4 > insufficient_bytes
-            || words[CRASH_COUNT].load(SeqCst) == RETRY_CRASH_COUNT
-        {
-            words[CRASH_COUNT].store(0, SeqCst);
-        }
-        let crash_count = words[CRASH_COUNT].load(SeqCst);
+        let crash_word = match words[CRASH_COUNT].load(SeqCst) {
+            _ if usage.get_total_bytes(limit) / 5 * 4 > insufficient_bytes => 0,
+            RETRY_CRASH_COUNT => KILLED_RETRY_FLAG,
+            word if word == KILLED_RETRY_FLAG | RETRY_CRASH_COUNT => RETRY_CRASH_COUNT + 1,
+            word => word,
+        };
+        words[CRASH_COUNT].store(crash_word, SeqCst);
+        let crash_count = crash_word & !KILLED_RETRY_FLAG;
         let is_quarantined = crash_count >= MAX_CRASH_COUNT;
         let has_retry = crash_count == MAX_CRASH_COUNT && limit == MemoryLimit::Configured;
         let failure_mark = match usage.free_bytes < usage.system_free_bytes {
@@ -112,7 +118,8 @@ impl MemoryMarker {
     fn start_due_retry(&mut self, now: Time, attribution: &mut GrowthAttribution) {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
             attribution.restart_survival_timeout(now);
-            self.store_word(CRASH_COUNT, RETRY_CRASH_COUNT);
+            self.words.get_words()[CRASH_COUNT]
+                .fetch_add(RETRY_CRASH_COUNT - MAX_CRASH_COUNT, SeqCst);
             self.expiry_time = Some(now + CRASH_RETENTION);
             self.is_quarantined = false;
         }
@@ -202,7 +209,13 @@ impl MemoryQuarantine {
     /// Keeps the next process from taking this one's exit for a crash.
     pub fn record_exit(&self) {
         self.is_exiting.store(true, SeqCst);
-        (self.state.lock().markers.values()).for_each(|marker| marker.store_word(MARKED_BYTES, 0));
+        for marker in self.state.lock().markers.values() {
+            marker.store_word(MARKED_BYTES, 0);
+            let crash_word = marker.words.get_words()[CRASH_COUNT].load(SeqCst);
+            if crash_word & !KILLED_RETRY_FLAG == RETRY_CRASH_COUNT {
+                marker.store_word(CRASH_COUNT, 0);
+            }
+        }
     }
 
     pub fn retain_indexes(&self, is_retained: impl Fn(IndexId) -> bool) {

@@ -228,12 +228,43 @@ fn kill_during_the_retry_counts_although_another_index_exceeds_the_limit() {
     assert!(is_retry_kill_counted(Duration::from_secs(2)));
 }
 
+/// Returns how many of `cycle_count` retries start, if each follows two kills and ends late with `end_retry`.
+fn count_late_retries(cycle_count: usize, end_retry: fn(&TestProcess)) -> usize {
+    let files = MarkerFiles::default();
+    let run_cycle = |_: &usize| {
+        for _ in 0..2 {
+            let process = TestProcess::start(&files);
+            if process.open_account(1).is_ok() {
+                process.allocate_memory(1, 3000);
+            }
+        }
+        let process = TestProcess::start(&files);
+        assert!(process.open_account(1).is_err());
+        (process.allocate_memory(0, 1500)).advance_time(RETRY_DELAY);
+        let has_started = process.open_account(1).is_ok();
+        if has_started {
+            process.run_job(1, 1500, || process.advance_time(4 * SURVIVAL_TIMEOUT));
+            end_retry(&process);
+        }
+        has_started
+    };
+    (0..cycle_count).filter(run_cycle).count()
+}
+
 #[test]
-#[should_panic(expected = "known issue: ")]
-fn known_issue_late_kill_during_the_retry_resets_the_crash_count() {
-    assert!(
-        is_retry_kill_counted(Duration::from_secs(4)),
-        "known issue: the index is not quarantined"
+fn second_retry_with_a_late_kill_makes_the_quarantine_permanent() {
+    assert_eq!(count_late_retries(5, |_| ()), 2);
+}
+
+#[test]
+fn retries_that_stop_cleanly_or_last_count_as_no_crash() {
+    assert_eq!(
+        count_late_retries(5, |process| process.quarantine.record_exit()),
+        5
+    );
+    assert_eq!(
+        count_late_retries(5, |process| process.advance_time(CRASH_RETENTION)),
+        5
     );
 }
 
