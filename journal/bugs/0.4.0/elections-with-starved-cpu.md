@@ -10,4 +10,5 @@ A new term and each removal of a node cause work for every index in the control 
 **No fix was built.** A longer timeout for the quorum alone would not do, because the voters also claim after 500 ms without a heartbeat, and members are removed after 1 s. Those periods bound every failover.
 A fix must bound the work of one poll, or answer heartbeats outside the control loop.
 
-**No test:** the simulation's control loops take no time.
+**No test:** the simulation's control loops take no time. A test with real processes was tried, which stops the three nodes for 40 ms after each 1-5 ms.
+With 10 indexes that caused no election. With 2,000, on a machine with five runnable threads per core, the setup took minutes and the cluster was not green 120 s later, before any stop. So it would be too slow and too unsteady for CI.

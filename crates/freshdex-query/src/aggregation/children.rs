@@ -190,7 +190,7 @@ impl ChildScope {
         let mut matches = Vec::new();
         children.visit_large_batches(|child_ids| {
             let located = self.locate_children(child_ids);
-            let scores = node.compute_scores(&located.create_batch());
+            let scores = node.compute_scores(&located.create_batch(), budget);
             let mut scores = scores.into_iter();
             let mut child_ids = located.child_ids;
             budget.charge_work(child_ids.len() as u64 * child_nanos)?;

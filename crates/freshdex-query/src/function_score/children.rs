@@ -6,7 +6,7 @@ use freshdex_core::{Error, FieldId, Result};
 use smallvec::SmallVec;
 
 use super::field_function::evaluate_for_values;
-use super::{Accumulator, ScoreFunctions};
+use super::{Accumulator, FUNCTION_NANOS, ScoreFunctions};
 use crate::context::SearchContext;
 use crate::nested::{ChildBatch, ChildField, ChildNode};
 
@@ -62,10 +62,16 @@ impl<'a> ChildFunctions<'a> {
 
     /// Replaces the inner score of each matching child in `batch` with its final one.
     pub fn apply_functions(&self, batch: &ChildBatch<'_>, scores: &mut [f32]) {
-        let mode = self.modes.score_mode;
+        let (mode, budget) = (self.modes.score_mode, self.modes.context.budget);
         let mut accumulators = vec![Accumulator::default(); scores.len()];
         for function in &self.functions {
-            let filter_scores = function.filter.compute_scores(batch);
+            if budget
+                .charge_work(scores.len() as u64 * FUNCTION_NANOS)
+                .is_err()
+            {
+                break;
+            }
+            let filter_scores = function.filter.compute_scores(batch, budget);
             let mut values = Vec::<SmallVec<[i64; 2]>>::new();
             if let Some((field, _)) = &function.field_function {
                 values.resize(scores.len(), SmallVec::new());
@@ -74,6 +80,8 @@ impl<'a> ChildFunctions<'a> {
                         .iter_mut()
                         .zip(cells)
                         .for_each(|(values, &cell)| values.push(cell));
+                    // The next function's charge reports a failure.
+                    _ = budget.charge_work(cells.len() as u64);
                 });
             }
             for (child, accumulator) in accumulators.iter_mut().enumerate() {

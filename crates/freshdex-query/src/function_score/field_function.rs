@@ -8,6 +8,8 @@ use freshdex_core::{Result, RowId};
 use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL};
 use smallvec::SmallVec;
 
+use super::FUNCTION_NANOS;
+use crate::Budget;
 use crate::context::SearchContext;
 use crate::filter::attribute::Attribute;
 use crate::simd::run_vectorized;
@@ -21,6 +23,7 @@ pub fn evaluate_function(
     attribute: Attribute<'_>,
     function: &FieldFunction,
     row_ids: &[RowId],
+    budget: &Budget<'_>,
     results: &mut Vec<f64>,
 ) {
     let mut cells = vec![0; row_ids.len()];
@@ -44,7 +47,7 @@ pub fn evaluate_function(
                 |value| (attribute.convert_to_number(value) - decay.origin).abs();
             results.extend(
                 rows.map(|(&row_id, cell)| (row_id, cell, compute_distance(cell)))
-                    .map(create_decay(attribute, decay, compute_distance)),
+                    .map(create_decay(attribute, decay, budget, compute_distance)),
             );
         }
         FieldFunction::PointDecay(decay, origin) => {
@@ -57,7 +60,7 @@ pub fn evaluate_function(
                     }
                 },
             );
-            let apply_decay = create_decay(attribute, decay, |cell| {
+            let apply_decay = create_decay(attribute, decay, budget, |cell| {
                 origin.compute_distance_meters(GeoPoint::decode_cell(cell))
             });
             for (result, (&row_id, cell)) in results.iter_mut().zip(rows) {
@@ -111,6 +114,7 @@ pub fn evaluate_for_values(
 fn create_decay(
     attribute: Attribute<'_>,
     decay: Decay,
+    budget: &Budget<'_>,
     compute_distance: impl Fn(i64) -> f64,
 ) -> impl Fn((RowId, i64, f64)) -> f64 {
     let apply_curve = create_curve(decay);
@@ -119,6 +123,13 @@ fn create_decay(
         MISSING_CELL => 1.0,
         MULTIPLE_CELL => {
             let values = attribute.column.get_values(row_id);
+            // The budget retains a failure.
+            if budget
+                .charge_work(values.len() as u64 * FUNCTION_NANOS)
+                .is_err()
+            {
+                return 1.0;
+            }
             let distances = (values.iter()).map(|&value| subtract_offset(compute_distance(value)));
             apply_curve(decay.mode.reduce_numbers(distances))
         }

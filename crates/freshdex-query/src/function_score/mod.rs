@@ -164,9 +164,13 @@ impl<'a> ScoreFunctions<'a> {
         for function in &self.functions {
             let (mut matching_rows, mut positions) = function.filter.locate_matches(row_ids);
             match &function.field_function {
-                Some((attribute, function)) => {
-                    evaluate_function(*attribute, function, &matching_rows, &mut values)
-                }
+                Some((attribute, function)) => evaluate_function(
+                    *attribute,
+                    function,
+                    &matching_rows,
+                    self.context.budget,
+                    &mut values,
+                ),
                 None if let Some(script) = &function.script => {
                     if self.score_mode == ScoreMode::First {
                         // The script may fail for a row that does not use it.

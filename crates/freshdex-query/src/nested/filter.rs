@@ -11,9 +11,8 @@ use crate::Budget;
 use crate::filter::Filter;
 use crate::row_set::{BATCH_ROW_COUNT, retain_rows};
 
-/// Estimated cost of one clause for one row, and for each of its children.
+/// Estimated cost of one clause for one row, without its children.
 pub(super) const ROW_NANOS: u64 = 15;
-const CHILD_NANOS: u64 = 1;
 
 pub(crate) struct NestedClause<'a> {
     pub object: NestedObject<'a>,
@@ -35,8 +34,7 @@ impl NestedClause<'_> {
         let clause_count = self.node.count_clauses();
         for row_ids in row_ids.chunks(BATCH_ROW_COUNT) {
             let batch = self.object.read_children(row_ids);
-            let nanos =
-                row_ids.len() as u64 * ROW_NANOS + batch.count_children() as u64 * CHILD_NANOS;
+            let nanos = row_ids.len() as u64 * ROW_NANOS;
             if self.budget.charge_work(nanos * clause_count).is_err() {
                 break;
             }

@@ -182,7 +182,7 @@ impl<'a> ChildRanker<'a> {
             named_scores: Vec::from_iter(
                 self.named_nodes
                     .iter()
-                    .map(|node| node.compute_scores(&batch)),
+                    .map(|node| node.compute_scores(&batch, budget)),
             ),
             sort_values,
             offsets: self.object.list_offsets(&batch),

@@ -25,6 +25,9 @@ pub(crate) struct ChildQuery<'a> {
     pub constant_score: Option<f32>,
 }
 
+/// Estimated cost of one clause for one child.
+const CHILD_NANOS: u64 = 1;
+
 type ScoreBound<'a> = Box<dyn Fn(f32) -> f32 + 'a>;
 
 pub(crate) enum ChildNode<'a> {
@@ -182,7 +185,7 @@ impl ChildNode<'_> {
     /// Like [`Self::compute_scores`], but a function fails the search only for a child that no other clause rejects.
     pub fn compute_checked_scores(&self, batch: &ChildBatch<'_>, budget: &Budget<'_>) -> Vec<f32> {
         let mut scores = Vec::new();
-        if budget.suppress_failures(|| scores = self.compute_scores(batch)) {
+        if budget.suppress_failures(|| scores = self.compute_scores(batch, budget)) {
             self.report_failures(batch, budget, vec![true; scores.len()]);
         }
         scores
@@ -197,7 +200,7 @@ impl ChildNode<'_> {
         mut is_scored: Vec<bool>,
     ) {
         let mut scores = Vec::new();
-        budget.suppress_failures(|| scores = self.compute_scores(batch));
+        budget.suppress_failures(|| scores = self.compute_scores(batch, budget));
         (is_scored.iter_mut().zip(scores)).for_each(|(flag, score)| *flag &= score >= 0.0);
         match self {
             Self::Combination {
@@ -233,9 +236,16 @@ impl ChildNode<'_> {
         }
     }
 
-    /// Returns the score of each child in `batch`, or [`NO_MATCH`].
-    pub fn compute_scores(&self, batch: &ChildBatch<'_>) -> Vec<f32> {
+    /// Returns the score of each child in `batch`, or [`NO_MATCH`]. The budget retains a failure.
+    pub fn compute_scores(&self, batch: &ChildBatch<'_>, budget: &Budget<'_>) -> Vec<f32> {
         let child_count = batch.count_children();
+        // A batch can have millions of children, so each clause is charged by itself.
+        if budget
+            .charge_work(child_count as u64 * CHILD_NANOS)
+            .is_err()
+        {
+            return vec![NO_MATCH; child_count];
+        }
         match self {
             Self::Constant(score) => vec![*score; child_count],
             Self::Values(field, Filter::Attribute(filter)) => match filter.intervals[..] {
@@ -274,19 +284,28 @@ impl ChildNode<'_> {
                     .zip(repeat(true))
                     .chain(excluded.iter().zip(repeat(false)))
                 {
-                    children.apply_condition(|batch| node.compute_scores(batch), is_required);
+                    if budget.check_never_exceeded().is_err() {
+                        return vec![NO_MATCH; child_count];
+                    }
+                    children
+                        .apply_condition(|batch| node.compute_scores(batch, budget), is_required);
                 }
-                for node in optional {
-                    children.add_optional_scores(|batch| node.compute_scores(batch));
+                for node in optional
+                    .iter()
+                    .take_while(|_| budget.check_never_exceeded().is_ok())
+                {
+                    children.add_optional_scores(|batch| node.compute_scores(batch, budget));
                 }
                 children.into_scores(*minimum_match_count, *tie_breaker, *constant_score)
             }
-            Self::ConstantScore(node, score) => map_matches(node.compute_scores(batch), |_| *score),
-            Self::Boost(node, factor) => map_matches(node.compute_scores(batch), |score| {
+            Self::ConstantScore(node, score) => {
+                map_matches(node.compute_scores(batch, budget), |_| *score)
+            }
+            Self::Boost(node, factor) => map_matches(node.compute_scores(batch, budget), |score| {
                 boost_score(score, *factor)
             }),
             Self::Functions(node, functions) => {
-                let mut scores = node.compute_scores(batch);
+                let mut scores = node.compute_scores(batch, budget);
                 functions.apply_functions(batch, &mut scores);
                 scores
             }
@@ -297,7 +316,7 @@ impl ChildNode<'_> {
                 score_mode,
             } => {
                 let inner_batch = object.read_children(batch.row_ids);
-                let inner_scores = node.compute_scores(&inner_batch);
+                let inner_scores = node.compute_scores(&inner_batch, budget);
                 let mut scores = vec![NO_MATCH; child_count];
                 let mut start = 0;
                 for siblings in object

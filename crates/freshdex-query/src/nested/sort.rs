@@ -4,6 +4,7 @@ use freshdex_core::query::nested::NestedSort;
 use freshdex_core::{Error, Result, RowId};
 
 use super::{ChildField, ChildNode, NestedObject};
+use crate::Budget;
 use crate::compile::compile_child_query;
 use crate::context::SearchContext;
 use crate::filter::text::ScoreUsage;
@@ -13,6 +14,7 @@ pub(crate) struct ChildSelection<'a> {
     pub field: ChildField<'a>,
     /// Never empty.
     levels: Vec<(NestedObject<'a>, ChildNode<'a>)>,
+    budget: &'a Budget<'a>,
 }
 
 impl<'a> ChildSelection<'a> {
@@ -29,6 +31,7 @@ impl<'a> ChildSelection<'a> {
         Ok(Self {
             field: ChildField::open(context, sort.field_id, object_id)?,
             levels,
+            budget: context.budget,
         })
     }
 
@@ -43,9 +46,9 @@ impl<'a> ChildSelection<'a> {
     pub fn visit_values(&self, row_ids: &[RowId], mut visit: impl FnMut(usize, &mut [i64])) {
         let ((object, node), outer_levels) = self.levels.split_last().expect("a sort has a level");
         let batch = object.read_children(row_ids);
-        let mut scores = node.compute_scores(&batch);
+        let mut scores = node.compute_scores(&batch, self.budget);
         for (outer, node) in outer_levels {
-            let outer_scores = node.compute_scores(&outer.read_children(row_ids));
+            let outer_scores = node.compute_scores(&outer.read_children(row_ids), self.budget);
             for (score, ancestor) in scores
                 .iter_mut()
                 .zip(object.list_ancestors(&batch, outer.object_id))

@@ -8,6 +8,7 @@ use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL, decode_float, encode_float};
 use super::Ranker;
 use super::general::rank_rows;
 use super::ranker::SortSource;
+use crate::Budget;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
@@ -17,6 +18,9 @@ use crate::filter::attribute::Attribute;
 /// The radius of the first circle that is searched, and the factor between the radii of two circles.
 const FIRST_RADIUS_METERS: f64 = 500.0;
 const RADIUS_FACTOR: f64 = 4.0;
+/// Estimated cost of the distance of one of a row's points.
+const POINT_NANOS: u64 = 50;
+
 /// A larger circle is most of the globe.
 const MAX_RADIUS_METERS: f64 = 1e7;
 
@@ -30,11 +34,12 @@ fn get_distance_sort(key: &SortKey) -> DistanceSort {
     }
 }
 
-/// Returns the encoded sort value of a row.
+/// Returns the encoded sort value of a row. The budget retains a failure.
 pub(super) fn read_distance(
     key: &SortKey,
     attribute: &Attribute<'_>,
     row_id: RowId,
+    budget: &Budget<'_>,
 ) -> Option<i64> {
     let DistanceSort {
         origin,
@@ -45,6 +50,7 @@ pub(super) fn read_distance(
         MISSING_CELL => return None,
         MULTIPLE_CELL => {
             let cells = attribute.column.get_values(row_id);
+            budget.charge_work(cells.len() as u64 * POINT_NANOS).ok()?;
             key.get_mode()
                 .reduce_numbers(cells.iter().map(|&cell| origin.compute_meters(cell)))
         }

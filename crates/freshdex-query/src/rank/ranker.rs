@@ -473,9 +473,13 @@ impl<'a> Ranker<'a> {
             SortSource::Score => Some(SortCell::Number(encode_float(score.into()))),
             SortSource::Nested(_) => self.read_nested_cell(key_index, row_id),
             SortSource::Key => self.snapshot.get_key(row_id).map(SortCell::String),
-            SortSource::Distance(attribute) => {
-                read_distance(&self.sort_keys[key_index], attribute, row_id).map(SortCell::Number)
-            }
+            SortSource::Distance(attribute) => read_distance(
+                &self.sort_keys[key_index],
+                attribute,
+                row_id,
+                self.context.budget,
+            )
+            .map(SortCell::Number),
             SortSource::Script { .. } => self.read_script_cell(key_index, row_id, score),
             SortSource::Attribute(attribute) | SortSource::Derived(attribute) => read_sort_cell(
                 &self.sort_keys[key_index],

@@ -12,6 +12,9 @@ use super::script_sort::encode_script_number;
 use crate::Budget;
 use crate::filter::attribute::Attribute;
 
+/// Estimated cost of one of a row's values.
+const VALUE_NANOS: u64 = 5;
+
 /// Returns whether a sort value can differ from each of its row's values, so that no index or cell test applies to it.
 pub(super) fn is_derived(key: &SortKey, attribute: &Attribute<'_>) -> bool {
     !matches!(key.get_mode(), ValueMode::Min | ValueMode::Max)
@@ -29,7 +32,10 @@ pub(super) fn read_sort_cell<'a>(
     let cell = match attribute.column.get_cell(row_id) {
         MISSING_CELL => None,
         MULTIPLE_CELL => {
-            reduce_values(key, attribute, &attribute.column.get_values(row_id), budget)
+            let values = attribute.column.get_values(row_id);
+            // The budget retains a failure.
+            budget.charge_work(values.len() as u64 * VALUE_NANOS).ok()?;
+            reduce_values(key, attribute, &values, budget)
         }
         value if attribute.dictionary.is_some() => {
             attribute.get_keyword(value).map(SortCell::String)

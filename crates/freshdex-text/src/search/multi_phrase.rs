@@ -356,6 +356,7 @@ impl<'a> MultiPhrase<'a> {
         for slot in &self.slots {
             let mut list = Vec::with_capacity(2 * ordinals.len());
             for postings in self.list_postings(slot, source_index) {
+                budget.charge_work(1 + ordinals.len())?;
                 batch.find_postings(postings, hits);
                 let mut reader = PositionReader::new(postings, budget);
                 for &posting_index in hits.get_posting_indexes() {
