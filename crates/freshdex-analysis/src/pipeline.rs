@@ -10,6 +10,7 @@ use crate::definition::{Component, PipelineDefinition};
 use crate::error::{Result, bail};
 use crate::filter::{FilterKind, FixedShingleFilter, Shingles, TokenFilter, compile_filter};
 use crate::pattern::count_compiled_bytes;
+use crate::permit::{MAX_WORK_WITHOUT_PERMIT, Permit};
 use crate::token::TokenStream;
 use crate::tokenizer::PipelineTokenizer;
 use crate::work::{MAX_WORK, SizeBound, THREAD_WORK, WorkBudget, compute_work_limit};
@@ -58,6 +59,8 @@ struct Buffers {
     stream: TokenStream,
     /// One per character filter.
     offset_maps: Vec<OffsetMap>,
+    /// It is the last member, so that it outlasts the others' memory.
+    permit: Option<Permit>,
 }
 
 thread_local! {
@@ -271,18 +274,39 @@ impl Pipeline {
         })
     }
 
-    /// Skips the filters whose kind is above `max_kind`.
+    /// Skips the filters whose kind is above `max_kind`. A long analysis starts again once it has a permit, so that it
+    /// waits with little memory. Only the last attempt counts as work.
     fn run_stages(
         &self,
         text: &str,
         tokenizer: &PipelineTokenizer,
         max_kind: FilterKind,
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        let limit = compute_work_limit(text.len());
+        let first_limit = limit.min(MAX_WORK_WITHOUT_PERMIT);
+        let result = self.run_limited_stages(text, tokenizer, (max_kind, first_limit), buffers);
+        if first_limit == limit || (result.is_ok() && buffers.stream.get_used_work() <= first_limit)
+        {
+            return result;
+        }
+        *buffers = Buffers::default();
+        buffers.permit = Permit::acquire_permit();
+        self.run_limited_stages(text, tokenizer, (max_kind, limit), buffers)
+    }
+
+    fn run_limited_stages(
+        &self,
+        text: &str,
+        tokenizer: &PipelineTokenizer,
+        (max_kind, work_limit): (FilterKind, u64),
         Buffers {
             stream,
             offset_maps,
+            ..
         }: &mut Buffers,
     ) -> Result<()> {
-        stream.budget = WorkBudget::new(compute_work_limit(text.len()));
+        stream.budget = WorkBudget::new(work_limit);
         // Offsets have 32 bits.
         WorkBudget::new(MAX_WORK).charge_work(text.len())?;
         stream.tokens.clear();
@@ -332,7 +356,8 @@ fn use_buffers<T>(run: impl FnOnce(&mut Buffers) -> T) -> T {
         .offset_maps
         .iter()
         .map(OffsetMap::get_capacity_bytes);
-    if buffers.stream.get_capacity_bytes() + map_sizes.sum::<usize>() <= MAX_RETAINED_BYTES {
+    let capacity_bytes = buffers.stream.get_capacity_bytes() + map_sizes.sum::<usize>();
+    if capacity_bytes <= MAX_RETAINED_BYTES && buffers.permit.is_none() {
         BUFFERS.set(Some(buffers));
     }
     result

@@ -27,7 +27,7 @@ mod vocabulary;
 
 pub use bm25::{Bm25, FieldStatistics};
 pub use fragments::split_fragments;
-pub use freshdex_analysis::{LocatedToken, analyze};
+pub use freshdex_analysis::{LocatedToken, analyze, set_analysis_memory_limit};
 pub use fuzzy::{EditState, FuzzyMatcher};
 pub use memtable::{TextMemtable, TextMemtableWriter};
 pub use pattern::{PatternSyntax, TermPattern};

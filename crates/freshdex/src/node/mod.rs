@@ -227,6 +227,7 @@ pub fn run(mut args: NodeArgs, available_core_count: usize) -> anyhow::Result<()
     args.api.memory_bytes = share_bytes.min(freshdex_cluster::measure_total_memory());
     let max_cache_bytes = args.api.memory_bytes / 4;
     freshdex_core::index_cache::INDEX_CACHE.set_limit_bytes(max_cache_bytes);
+    freshdex_text::set_analysis_memory_limit(args.api.memory_bytes / 4);
     crate::allocator::start_shortage_monitor(args.compute_heap_limit(), max_cache_bytes)?;
     args.api.response_timeout = args.query_timeout;
     let core_count = args

@@ -1,8 +1,7 @@
-"""Concurrent writes exhaust a node's memory while they are analyzed, before they are refused."""
+"""Concurrent writes fit a node's memory while they are analyzed, before they are refused."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from expected_failure import expect_failure
 from node_test_case import run_server, run_store
 from servers import wait_until
 from test_write_limits import LONG_TEXT, OutputTestCase
@@ -23,11 +22,11 @@ class ConcurrentAnalysisTest(OutputTestCase):
         self.create_text_index("grams")
         lines = [{"index": {}}, {"body": LONG_TEXT}]
         with self.check_memory(), ThreadPoolExecutor(client_count) as pool:
-            list(pool.map(lambda _: self.send_large_request("POST", "/shop/_bulk", lines), range(CORE_COUNT)))
+            responses = pool.map(lambda _: self.node.send_request("POST", "/shop/_bulk", lines), range(CORE_COUNT))
+            self.assertEqual({response.status for response in responses}, {413})
 
     def test_consecutive_documents_fit_memory(self) -> None:
         self.check_documents(1)
 
-    @expect_failure
     def test_concurrent_documents_fit_memory(self) -> None:
         self.check_documents(CORE_COUNT)
