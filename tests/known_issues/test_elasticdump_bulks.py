@@ -44,5 +44,5 @@ class ElasticdumpTest(NodeTestCase):
     def test_restore_into_text_has_all_rows(self) -> None:
         self.assertEqual(self.restore_dump("text"), (0, ROW_COUNT))
 
-    def test_restore_into_search_as_you_type_has_all_rows_or_fails(self) -> None:
-        self.assertIn(self.restore_dump("search_as_you_type"), [(0, ROW_COUNT), (1, 0)])
+    def test_restore_into_search_as_you_type_has_all_rows(self) -> None:
+        self.assertEqual(self.restore_dump("search_as_you_type"), (0, ROW_COUNT))

@@ -1,13 +1,11 @@
 """Full caches with a standby."""
 
-import time
-
 from cluster_harness import (
     ClusterTest,
     load_concurrent_tests,
 )
 from expected_failure import check_promise
-from test_open_rebuilds_and_disks import send_bulk
+from test_open_rebuilds_and_disks import check_deletes_on_full_cache, send_bulk
 
 load_tests = load_concurrent_tests
 
@@ -25,9 +23,7 @@ class FullCacheTest(ClusterTest):
             cluster.write_rows("shop", range(first_id, first_id + 40), blob_bytes=50_000)
         cluster.fetch_json("POST", "/shop/_flush")
         check_promise(send_bulk(cluster, range(1000, 1000 + row_count)), False)
-        for row_id in range(30):
-            check_promise(cluster.send_request("DELETE", f"/shop/_doc/{row_id}").status, 200)
-            time.sleep(1)
+        check_deletes_on_full_cache(cluster)
 
     def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space_of_owner_and_standby(self) -> None:
         self.check_deletes_after_bulk(2, 700)

@@ -1,43 +1,17 @@
 """Requests whose cost is out of proportion, or unknown before they are logged."""
 
-import time
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-
+import test_concurrent_growth
 import test_write_limits
-from cluster_harness import ClusterTest, repeat_test, require_result
+from cluster_harness import repeat_test
 from expected_failure import check_promise, expect_failure
 
 
-class ConcurrentGrowthTest(ClusterTest):
+class ConcurrentChangeTest(test_concurrent_growth.ConcurrentWriteTestCase):
     @expect_failure
     @repeat_test
-    def test_bulk_is_atomic_when_another_write_enlarges_its_row(self) -> None:
-        cluster = self.create_cluster()
-        cluster.memory_mib = 1024
-        is_holding, has_held, is_released = self.create_event(), self.create_event(), self.create_event()
-
-        def hold_log_puts(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
-            if method == "PUT" and "/wal/" in path and is_holding.is_set():
-                has_held.set()
-                is_released.wait(60)
-            return forward_request()
-
-        cluster.intercept_requests(hold_log_puts)
-        cluster.start_nodes()
-        cluster.create_index("shop", 1, {"dynamic": False})
-        cluster.fetch_json("PUT", "/shop/_doc/0", {"history": ""})
-        is_holding.set()
-        update, update_count = [{"update": {"_id": "0"}}, {"script": "ctx._source.history += 'e'"}], 600
-        with ThreadPoolExecutor(2) as pool:
-            pool.submit(cluster.send_request, "PUT", "/shop/_doc/0", {"history": "h" * (1 << 20)})
-            require_result(has_held.is_set, "a PUT of the log")
-            time.sleep(1)
-            pool.submit(cluster.send_request, "POST", "/shop/_bulk", update * update_count)
-            time.sleep(3)
-            is_released.set()
-        history = cluster.fetch_json("GET", "/shop/_source/0")["history"]
-        check_promise(history.count("e") in (0, update_count), True)
+    def test_bulk_is_atomic_when_a_small_write_makes_its_scripts_expensive(self) -> None:
+        script = "if (ctx._source.is_open) { ctx._source.history += 'e' } else { ctx.op = 'noop' }"
+        self.check_scripts({"history": "h" * (1 << 20), "is_open": False}, {"is_open": True}, script)
 
 
 class CpuTimeTest(test_write_limits.CpuTimeTestCase):

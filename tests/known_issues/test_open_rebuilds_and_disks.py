@@ -1,7 +1,9 @@
 """Rebuilds during a change of the mapping, full caches, and denied uploads."""
 
 import os
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from cluster_harness import (
@@ -45,6 +47,18 @@ def fill_cache(cluster: Cluster, row_ids: range) -> None:
     for start in range(0, len(row_ids), 40):
         if not poll_result(partial(send_bulk, cluster, row_ids[start : start + 40]), 3):
             return
+
+
+def check_deletes_on_full_cache(cluster: Cluster) -> None:
+    """Fills a cache of 40 MiB that has 24 MiB of rows, with bulks that reserve nothing and arrive at once."""
+    bulks = [range(first_id, first_id + 40) for first_id in range(2000, 2640, 40)]
+    with ThreadPoolExecutor(len(bulks)) as pool:
+        list(pool.map(partial(send_bulk, cluster), bulks))
+    fill_cache(cluster, range(3000, 3640))
+    check_promise(send_bulk(cluster, range(4000, 4001)), False)
+    for row_id in range(30):
+        check_promise(cluster.send_request("DELETE", f"/shop/_doc/{row_id}").status, 200)
+        time.sleep(1)
 
 
 def get_visited_count(cluster: Cluster) -> int:
@@ -149,8 +163,7 @@ class FullCacheTest(ClusterTest):
 
     @repeat_test
     def test_deletes_succeed_after_a_bulk_that_exceeds_the_free_space(self) -> None:
-        cluster = self.send_oversized_bulk()
-        check_promise(poll_result(lambda: cluster.send_request("DELETE", "/shop/_doc/1").status == 200, 60, 1), True)
+        check_deletes_on_full_cache(self.send_oversized_bulk())
 
 
 class FailingJobTest(ClusterTest):

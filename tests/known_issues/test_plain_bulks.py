@@ -27,8 +27,8 @@ class PlainBulkTest(ClusterTest):
         status = cluster.send_request("POST", "/shop/_bulk", create_text_bulk(row_count)).status
         return status, int(cluster.fetch_json("GET", "/shop/_count")["count"])
 
-    def test_large_bulk_is_applied_or_refused_whole(self) -> None:
-        self.assertIn(self.send_bulk(6000), [(200, 6000), (413, 0)])
+    def test_large_bulk_appears_completely(self) -> None:
+        self.assertEqual(self.send_bulk(6000), (200, 6000))
 
     def test_smaller_bulk_appears_completely(self) -> None:
         self.assertEqual(self.send_bulk(2000), (200, 2000))

@@ -2,12 +2,13 @@
 
 import random
 import string
+import time
 from collections import Counter
 from pathlib import Path
 
 from expected_failure import check_promise
 from node_test_case import SharedNodeTestCase, run_node, run_store
-from servers import Json
+from servers import REQUEST_TIMEOUT_SECONDS, Json
 from test_read_memory import MemoryTestCase, create_synonym_analysis
 
 SHARD_COUNT = 32
@@ -66,7 +67,8 @@ class DocumentOutputTest(OutputTestCase):
     def test_ngrams_of_one_document_fit_memory(self) -> None:
         self.create_text_index("grams")
         with self.check_memory():
-            self.send_large_request("POST", "/shop/_bulk", [{"index": {}}, {"body": LONG_TEXT}])
+            for text, status in [(LONG_TEXT, 413), (TEXT, 201)]:
+                self.assertEqual(self.node.send_request("POST", "/shop/_doc", {"body": text}).status, status)
             self.require_success("POST", "/shop/_flush")
 
 
@@ -83,19 +85,33 @@ class OutputTest(OutputTestCase):
         script = {"script": "ctx._source.body = ctx._source.draft"}
         lines = [line for key in range(100) for line in ({"update": {"_id": key}}, script)]
         with self.check_memory():
-            self.send_large_request("POST", "/shop/_bulk", lines)
+            self.assertEqual(self.node.send_request("POST", "/shop/_bulk", lines).status, 413)
+            for start in range(0, 24, 4):
+                self.assertFalse(self.require_success("POST", "/shop/_bulk", lines[start : start + 4])["errors"])
+            body = {"query": {"term": {"body": TEXT[5:15]}}}
+            self.assertEqual(self.require_success("POST", "/shop/_count", body)["count"], 12)
 
     def test_appending_scripts_of_many_indexes_fit_memory(self) -> None:
+        """The 60 scripts of each index fit the memory, but those of all indexes do not."""
         properties = {"history": {"type": "keyword", "index": False, "doc_values": False}}
-        lines: list[Json] = []
-        for number in range(16):
-            self.create_index(f"shop-{number}", properties, [{"history": "h" * (1 << 20)}])
-            lines += [
-                {"update": {"_index": f"shop-{number}", "_id": 0}},
-                {"script": "ctx._source.history += 'e'"},
-            ] * 400
+        names = [f"shop-{number}" for number in range(16)]
+        for name in names:
+            self.create_index(name, properties, [{"history": "h" * (1 << 20)}])
+
+        def send_scripts(index_names: list[str], script_count: int) -> int:
+            script = {"script": "ctx._source.history += 'e'"}
+            updates = ([{"update": {"_index": name, "_id": 0}}, script] * script_count for name in index_names)
+            return self.node.send_request("POST", "/_bulk", [line for lines in updates for line in lines]).status
+
+        def count_appends(name: str) -> int:
+            return len(self.require_success("GET", f"/{name}/_source/0")["history"]) - (1 << 20)
+
         with self.check_memory():
-            self.send_large_request("POST", "/_bulk", lines)
+            self.assertEqual(send_scripts(names, 400), 413)
+            deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+            while (remaining := [name for name in names if not count_appends(name)]) and time.monotonic() < deadline:
+                self.assertIn(send_scripts(remaining, 60), (200, 429))
+            self.assertEqual({count_appends(name) for name in names}, {60})
 
 
 class MixedMemoryTest(MemoryTestCase):
@@ -111,8 +127,9 @@ class MixedMemoryTest(MemoryTestCase):
         self.require_success("GET", "/_cluster/health?wait_for_active_shards=2&timeout=60s")
         lines = [{"update": {"_id": 0}}, {"script": "ctx._source.history += 'e'"}] * 900
         with self.check_memory():
-            self.gateway.send_request("POST", "/shop/_bulk", lines)
-            self.send_large_request("GET", "/shop/_count")
+            self.assertEqual(self.gateway.send_request("POST", "/shop/_bulk", lines).status, 413)
+            self.assertFalse(self.gateway.send_request("POST", "/shop/_bulk", lines[:200]).body["errors"])
+            self.assertEqual(self.require_success("GET", "/shop/_source/0")["history"].count("e"), 100)
 
 
 class RebuildTest(MemoryTestCase):

@@ -24,6 +24,4 @@ with a release at the commit, and with waiting while holding. It assumes exact f
 **Cost.** A bulk above a node's capacity is refused at each repetition, where its first items used to pass, so its client must send smaller ones. `freshdex import` and changes by query halve theirs.
 The scripts of a bulk run twice, after a call to the owners. So do its patches if they have an object, feed a shared field or number over 4,096, or if the mapping has ever changed. Neither was timed. A write of 2 MiB takes a call to its owners.
 
-**Open.** A forecast cannot see a write that is still in flight. If that enlarges the bulk's rows, so that the bulk exceeds three times its forecast by the output limit, the shard still refuses its remaining expensive items,
-because it could otherwise exhaust the memory at each replay. Preventing it takes locks on rows in the commit protocol. The same holds if scalar patches, which need no forecast, make that many large groups due for a rewrite at once.
-The expected failure is `test_bulk_is_atomic_when_another_write_enlarges_its_row`.
+**Later fixes.** [Every bulk reserves its output](unique-terms.md), [patches of large rows get a forecast](patched-children.md), and [a reservation names its rows](write-in-flight-tears-bulk.md), which leaves one case open.

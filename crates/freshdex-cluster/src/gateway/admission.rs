@@ -2,8 +2,10 @@
 //!
 //! A shard learns a cost in apply only after the commit, when it can refuse nothing but its own later operations. So the
 //! cost is [forecast](super::forecast), each node reserves it, and the batch marks the request as one that no limit refuses.
+//! The reservation also names the rows whose growth by a concurrent write would invalidate a forecast.
 
 use std::collections::BTreeMap;
+use std::ops::Add;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,30 +13,34 @@ use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::{OperationDecoder, OperationKind};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::{Error, ErrorKind, Result};
-use freshdex_runtime::{Executor, Pool};
+use freshdex_runtime::{Executor, Time};
 use freshdex_shard::WriteCost;
 use futures::FutureExt;
 use futures::future::join_all;
 
 use super::Gateway;
-use super::forecast::{ForecastPlan, check_cost};
+use super::forecast::{PartForecast, check_cost, count_logged_bytes};
 use super::write_request::WriteRequest;
 use crate::catalog::{IndexState, NodeId};
 use crate::replica::ReplicaHost;
-use crate::replica::write_capacity::{CapacityReply, CapacityRequest, Demand};
+use crate::replica::write_capacity::{
+    CapacityReply, CapacityRequest, Demand, compute_output_capacity,
+};
 use crate::rpc::Alternative;
 
-/// A smaller demand needs no reservation. The write window bounds the sum of those.
+/// A request with a smaller demand for all its indexes needs no reservation. The write window bounds the sum of those.
 const MIN_RESERVED_BYTES: u64 = 2 << 20;
 /// A request waits for one to two times this long before it asks again, so that competing ones ask at different times.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A larger request is classified on a pool.
-const MAX_INLINE_BYTES: usize = 1 << 20;
+/// Documents are analyzed, and not bounded by their size, if their bound exceeds a node's capacity divided by this.
+const MAX_BOUND_DIVISOR: u64 = 16;
+/// A write waits for a standby only if it takes more than its capacity divided by this.
+const STANDBY_DEMAND_DIVISOR: u64 = 32;
 
 /// Lasts until the request's batch has ended.
 #[derive(Default)]
 pub(crate) struct Admission {
-    /// Per part of the request. Empty if it needs no forecast.
+    /// Per part of the request. Empty if it is one small operation.
     costs: Vec<WriteCost>,
     /// Whether the shards must not refuse its operations.
     is_exempt: bool,
@@ -72,27 +78,84 @@ impl Drop for Reservation {
     }
 }
 
-/// Returns what `parts` with `costs` take on each node that must reserve it.
-fn list_demands(
-    index: &IndexState,
-    parts: &[ShardOperations],
-    costs: &[WriteCost],
-) -> BTreeMap<NodeId, Demand> {
-    let mut demands = BTreeMap::<_, Demand>::new();
-    for (part_index, part) in parts.iter().enumerate() {
-        let placement = &index.shards[part.shard_id as usize];
-        let output_bytes = costs.get(part_index).map_or(0, |cost| cost.output_bytes);
-        for node_id in placement.list_replicas() {
-            let demand = demands.entry(node_id).or_default();
-            demand.output_bytes += output_bytes;
-            // A standby that lacks the space is replaced instead.
-            if placement.owner == Some(node_id) {
-                demand.disk_bytes += part.encoded.len() as u64 + output_bytes;
+/// A request's parts for one index, with their forecasts.
+struct ForecastedParts<'a> {
+    parts: &'a [ShardOperations],
+    forecasts: Vec<PartForecast>,
+    /// When the owners' snapshots were not taken yet.
+    forecast_time: Time,
+    /// See [`freshdex_core::service::WriteOrigin::other_batch_bytes`].
+    other_batch_bytes: u64,
+}
+
+impl ForecastedParts<'_> {
+    /// Returns what the request's other indexes are assumed to take where this one takes `size_bytes`.
+    fn estimate_other_bytes(&self, size_bytes: u64) -> u64 {
+        size_bytes.saturating_mul(self.other_batch_bytes) / count_logged_bytes(self.parts).max(1)
+    }
+
+    fn is_large(&self, size_bytes: u64, min_bytes: u64) -> bool {
+        size_bytes + self.estimate_other_bytes(size_bytes) >= min_bytes
+    }
+
+    fn needs_reservation(&self) -> bool {
+        let output_bytes: u64 = (self.forecasts.iter().map(|part| part.cost.output_bytes)).sum();
+        let size_bytes = output_bytes.max(count_logged_bytes(self.parts));
+        (self.is_large(size_bytes, MIN_RESERVED_BYTES)
+            || self.forecasts.iter().any(|part| !part.rows.is_empty()))
+            && may_add_data(self.parts)
+    }
+
+    /// Returns what the parts take on each node that must reserve it.
+    fn list_demands(
+        &self,
+        index: &IndexState,
+        min_standby_bytes: u64,
+        now: Time,
+    ) -> BTreeMap<NodeId, Demand> {
+        let mut demands = BTreeMap::<_, Demand>::new();
+        for (part_index, part) in self.parts.iter().enumerate() {
+            let placement = &index.shards[part.shard_id as usize];
+            let forecast = self.forecasts.get(part_index);
+            let output_bytes = forecast.map_or(0, |forecast| forecast.cost.output_bytes);
+            for node_id in placement.list_replicas() {
+                let demand = demands.entry(node_id).or_default();
+                demand.logged_bytes += part.encoded.len() as u64;
+                demand.output_bytes += output_bytes;
+                // A standby that lacks the space is replaced instead.
+                if placement.owner == Some(node_id) {
+                    demand.disk_bytes += output_bytes.max(part.encoded.len() as u64);
+                    let rows = forecast.iter().flat_map(|forecast| &forecast.rows);
+                    (demand.rows)
+                        .extend(rows.map(|(key, row)| ((index.index.id, key.clone()), *row)));
+                }
             }
         }
+        demands.retain(|_, demand| {
+            demand.other_disk_bytes = self.estimate_other_bytes(demand.disk_bytes);
+            demand.forecast_age = now.saturating_sub(self.forecast_time);
+            if !self.is_large(demand.disk_bytes, MIN_RESERVED_BYTES) {
+                demand.disk_bytes = 0;
+            }
+            if demand.disk_bytes > 0 || self.is_large(demand.output_bytes, min_standby_bytes) {
+                return true;
+            }
+            (demand.logged_bytes, demand.output_bytes) = (0, 0);
+            !demand.rows.is_empty()
+        });
+        demands
     }
-    demands.retain(|_, demand| demand.output_bytes.max(demand.disk_bytes) >= MIN_RESERVED_BYTES);
-    demands
+}
+
+/// Why one attempt has reserved nothing, in descending precedence.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Refusal {
+    /// With the node's name, the output there and its limit.
+    TooLarge(String, u64, u64),
+    LastingShortage(String),
+    BriefShortage(String),
+    /// The forecast may be outdated.
+    RowConflict(String),
 }
 
 /// Returns whether `parts` have an operation other than a delete.
@@ -113,99 +176,152 @@ impl Gateway {
             && self.endpoint.state.load().get_cluster_version() >= ClusterVersion::V5
         {
             let start_time = self.runtime.get_time();
-            request.admission = self.admit_parts(index, parts).await?;
-            if !request.admission.costs.is_empty() {
-                request.size_bytes += self.weigh_costs(&request.admission.costs);
+            let other_batch_bytes = request.origin.other_batch_bytes as u64;
+            request.admission = self.admit_parts(index, parts, other_batch_bytes).await?;
+            if let Some(total) = request
+                .admission
+                .costs
+                .iter()
+                .copied()
+                .reduce(WriteCost::add)
+            {
+                request.size_bytes += self.weigh_cost(total, count_logged_bytes(parts));
             }
             request.postpone_arrival(self.runtime.get_elapsed(start_time));
         }
         Ok(())
     }
 
-    async fn admit_parts(&self, index: &Index, parts: &[ShardOperations]) -> Result<Admission> {
-        let size_bytes: usize = parts.iter().map(|part| part.encoded.len()).sum();
-        let plan = if size_bytes <= MAX_INLINE_BYTES {
-            ForecastPlan::plan_forecast(&index.definition.schema, parts)
-        } else {
-            let (definition, parts) = (index.definition.clone(), parts.to_vec());
-            let plan_forecast = move || ForecastPlan::plan_forecast(&definition.schema, &parts);
-            self.runtime.run_job(Pool::Query, plan_forecast).await
-        };
-        let mut admission = Admission {
-            is_exempt: parts.iter().map(|part| part.operation_count).sum::<u32>() > 1,
-            ..Admission::default()
-        };
-        if let Some(plan) = plan {
-            admission.costs = Box::pin(self.forecast_parts(index, parts, plan)).await?;
-        }
-        let output_bytes: u64 = admission.costs.iter().map(|cost| cost.output_bytes).sum();
-        if size_bytes as u64 + output_bytes >= MIN_RESERVED_BYTES && may_add_data(parts) {
-            admission._reservations =
-                Box::pin(self.reserve_capacity(index, parts, &admission.costs)).await?;
-        }
-        Ok(admission)
-    }
-
     /// Holds no reservation while it waits, so two requests never wait for each other.
-    async fn reserve_capacity(
+    async fn admit_parts(
         &self,
         index: &Index,
         parts: &[ShardOperations],
-        costs: &[WriteCost],
-    ) -> Result<Vec<Reservation>> {
-        let start_time = self.runtime.get_time();
-        loop {
-            let find_index = || std::future::ready(self.find_owned_index(index, parts));
-            let state = self.retry_while_unavailable(find_index).await?;
-            let mut demands = list_demands(&state, parts, costs);
-            demands.retain(|&node_id, demand| {
-                demand.disk_bytes > 0 || !self.endpoint.is_suspected(node_id)
-            });
-            let mut reservations = Vec::from_iter(demands.keys().map(|&node_id| Reservation {
-                host: self.replicas.clone(),
-                node_id,
-                id: self.runtime.generate_random(),
-                is_used: false,
-            }));
-            let calls = Vec::from_iter(reservations.iter().map(|reservation| {
-                let request =
-                    CapacityRequest::Reserve(reservation.id, demands[&reservation.node_id]);
-                (self.replicas).call_node(reservation.node_id, request, Alternative::None)
-            }));
-            let mut shortages = Vec::new();
-            for (reply, (&node_id, demand)) in join_all(calls).await.into_iter().zip(&demands) {
-                match reply {
-                    // A node that does not answer loses its replicas to those that have.
-                    Ok(CapacityReply::Granted) | Err(_) => {}
-                    Ok(CapacityReply::TooLarge(max_bytes)) => {
-                        let node_name = self.find_node_name(node_id);
-                        check_cost(
-                            WriteCost::default(),
-                            &node_name,
-                            demand.output_bytes,
-                            max_bytes,
-                        )?
-                    }
-                    Ok(CapacityReply::Shortage { reason, is_brief }) => {
-                        shortages.push((is_brief, reason))
-                    }
+        other_batch_bytes: u64,
+    ) -> Result<Admission> {
+        let (mut measures_documents, mut wait_start_time) = (false, None);
+        let mut request = self
+            .forecast_request(index, parts, other_batch_bytes, false)
+            .await?;
+        let mut reservations = Vec::new();
+        while request.needs_reservation() {
+            let refusal = match Box::pin(self.reserve_capacity(index, &request)).await? {
+                Ok(granted) => {
+                    reservations = granted;
+                    break;
+                }
+                Err(refusal) => refusal,
+            };
+            let start_time = *wait_start_time.get_or_insert(self.runtime.get_time());
+            let may_wait = self.runtime.get_elapsed(start_time) < self.config.write_timeout;
+            let has_bound = request.forecasts.iter().any(|part| part.bounded_bytes > 0);
+            match refusal {
+                Refusal::RowConflict(_) if may_wait => self.wait_before_retry().await,
+                Refusal::RowConflict(reason) => return Err(Error::overloaded(reason)),
+                // Only a measured cost may delay or refuse a write.
+                _ if has_bound => measures_documents = true,
+                Refusal::TooLarge(node_name, output_bytes, max_bytes) => {
+                    check_cost(WriteCost::default(), &node_name, output_bytes, max_bytes)?
+                }
+                Refusal::BriefShortage(_) if may_wait => {
+                    self.wait_before_retry().await;
+                    continue;
+                }
+                Refusal::BriefShortage(reason) | Refusal::LastingShortage(reason) => {
+                    let message = format!(
+                        "{reason}; if this persists, send smaller bulks, delete data or add nodes"
+                    );
+                    return Err(Error::new(ErrorKind::InsufficientCapacity, message));
                 }
             }
-            let Some((is_brief, reason)) = shortages.into_iter().min() else {
-                reservations
-                    .iter_mut()
-                    .for_each(|reservation| reservation.is_used = true);
-                return Ok(reservations);
-            };
-            drop(reservations);
-            if !is_brief || self.runtime.get_elapsed(start_time) >= self.config.write_timeout {
-                let message = format!(
-                    "{reason}; if this persists, send smaller bulks, delete data or add nodes"
-                );
-                return Err(Error::new(ErrorKind::InsufficientCapacity, message));
-            }
-            let percent = 100 + self.runtime.generate_random() % 100;
-            self.runtime.sleep(RETRY_DELAY * percent as u32 / 100).await;
+            let forecast =
+                self.forecast_request(index, parts, other_batch_bytes, measures_documents);
+            request = Box::pin(forecast).await?;
         }
+        Ok(Admission {
+            costs: Vec::from_iter(request.forecasts.iter().map(|part| part.cost)),
+            is_exempt: parts.iter().map(|part| part.operation_count).sum::<u32>() > 1,
+            _reservations: reservations,
+        })
+    }
+
+    async fn wait_before_retry(&self) {
+        let percent = 100 + self.runtime.generate_random() % 100;
+        self.runtime.sleep(RETRY_DELAY * percent as u32 / 100).await;
+    }
+
+    /// Also measures the documents if their bound is high.
+    async fn forecast_request<'a>(
+        &self,
+        index: &Index,
+        parts: &'a [ShardOperations],
+        other_batch_bytes: u64,
+        measures_documents: bool,
+    ) -> Result<ForecastedParts<'a>> {
+        let mut plan = self.plan_forecast(index, parts, measures_documents).await;
+        let bounded_bytes: u64 = plan.forecasts.iter().map(|part| part.bounded_bytes).sum();
+        if bounded_bytes > compute_output_capacity(&self.config, 0) / MAX_BOUND_DIVISOR {
+            plan = Box::pin(self.plan_forecast(index, parts, true)).await;
+        }
+        Ok(ForecastedParts {
+            parts,
+            forecast_time: self.runtime.get_time(),
+            forecasts: match plan.has_measurements() {
+                true => Box::pin(self.forecast_parts(index, parts, plan)).await?,
+                false => plan.forecasts,
+            },
+            other_batch_bytes,
+        })
+    }
+
+    /// Reserves the demand of `request` on all its nodes, or on none.
+    async fn reserve_capacity(
+        &self,
+        index: &Index,
+        request: &ForecastedParts<'_>,
+    ) -> Result<Result<Vec<Reservation>, Refusal>> {
+        let find_index = || std::future::ready(self.find_owned_index(index, request.parts));
+        let state = self.retry_while_unavailable(find_index).await?;
+        let min_standby_bytes = MIN_RESERVED_BYTES
+            .max(compute_output_capacity(&self.config, 0) / STANDBY_DEMAND_DIVISOR);
+        let mut demands = request.list_demands(&state, min_standby_bytes, self.runtime.get_time());
+        demands.retain(|&node_id, demand| {
+            demand.disk_bytes > 0 || !self.endpoint.is_suspected(node_id)
+        });
+        let mut reservations = Vec::from_iter(demands.keys().map(|&node_id| Reservation {
+            host: self.replicas.clone(),
+            node_id,
+            id: self.runtime.generate_random(),
+            is_used: false,
+        }));
+        let calls = Vec::from_iter(reservations.iter().map(|reservation| {
+            let demand = demands[&reservation.node_id].clone();
+            let request = CapacityRequest::Reserve(reservation.id, demand);
+            (self.replicas).call_node(reservation.node_id, request, Alternative::None)
+        }));
+        let replies = join_all(calls).await.into_iter().zip(&demands);
+        let refusals = replies.filter_map(|(reply, (&node_id, demand))| match reply {
+            // A node that does not answer loses its replicas to those that have.
+            Ok(CapacityReply::Granted) | Err(_) => None,
+            Ok(CapacityReply::TooLarge(max_bytes)) => Some(Refusal::TooLarge(
+                self.find_node_name(node_id),
+                demand.output_bytes,
+                max_bytes,
+            )),
+            Ok(CapacityReply::Shortage { reason, is_brief }) => Some(match is_brief {
+                true => Refusal::BriefShortage(reason),
+                false => Refusal::LastingShortage(reason),
+            }),
+            Ok(CapacityReply::RowConflict(key)) => Some(Refusal::RowConflict(format!(
+                "other writes kept enlarging or rewriting the large row [{key}]"
+            ))),
+        });
+        if let Some(refusal) = refusals.min() {
+            return Ok(Err(refusal));
+        }
+        for reservation in &mut reservations {
+            reservation.is_used = true;
+        }
+        Ok(Ok(reservations))
     }
 }

@@ -1,208 +1,40 @@
 //! Finds out what a request will cost its shards, before it enters a batch. It needs cluster version 5.
 //!
-//! Most operations cost a bounded multiple of their size, and need only a scan of their members. The gateway analyzes the
-//! documents that a mapping expands. The owners evaluate the operations whose cost depends on a stored row.
+//! The [plan](ForecastPlan) bounds the cost of most operations by their size. The gateway analyzes the documents whose bound
+//! is too high. The owners evaluate the operations whose cost depends on a stored row.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+mod plan;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::operation::{MemberName, Operation, OperationDecoder, OperationKind};
-use freshdex_core::schema::{FieldInput, MemberId};
 use freshdex_core::service::{Index, ShardOperations};
-use freshdex_core::value::is_object;
 use freshdex_core::{Error, ErrorKind, Result, Schema, ShardId};
-use freshdex_runtime::Pool;
+use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{WriteCost, forecast_documents};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 
+use self::plan::CALL_BYTES;
+pub(super) use self::plan::{ForecastPlan, PartForecast};
 use super::Gateway;
 use crate::catalog::{IndexState, NodeId, ShardKey};
-use crate::replica::write_capacity::{ForecastRequest, compute_output_capacity};
+use crate::replica::write_capacity::{
+    ForecastRequest, compute_excess_bytes, compute_max_output, compute_output_capacity,
+};
 use crate::rpc::Alternative;
 
-/// Each patch can rewrite a few KiB of its row, so a request with more of them needs a forecast.
-const MAX_UNMEASURED_PATCH_COUNT: usize = 4096;
-/// A value that feeds more fields, or stands for a longer `null_value`, can exceed its allowance.
-const MAX_PLAIN_INPUT_COUNT: usize = 8;
-const MAX_PLAIN_NULL_VALUE_BYTES: usize = 32;
-/// A call has about this many bytes of operations, so that it does not hold up the reads on a slow link.
-const CALL_BYTES: usize = 256 << 10;
+/// A larger request is classified on a pool.
+const MAX_INLINE_BYTES: usize = 1 << 20;
+/// A shard that had no large row is assumed to have none for this long. The rows that it gains meanwhile have fit its memory.
+const SMALL_ROWS_LIFETIME: Duration = Duration::from_secs(1);
 
-/// Classifies the operations of one request.
-struct Classifier<'a> {
-    schema: &'a Schema,
-    /// By member id.
-    is_amplifying: Vec<OnceCell<bool>>,
-    shares_field: OnceCell<Vec<bool>>,
-}
+/// The shards whose last forecast has found no large row, each with the time until which that is assumed.
+pub(super) type SmallRowShards = Mutex<BTreeMap<ShardKey, Time>>;
 
-impl<'a> Classifier<'a> {
-    fn new(schema: &'a Schema) -> Self {
-        Self {
-            schema,
-            is_amplifying: vec![OnceCell::new(); schema.members.len()],
-            shares_field: OnceCell::new(),
-        }
-    }
-
-    fn is_input_amplifying(&self, input: &FieldInput) -> bool {
-        let field = self.schema.get_field(input.field_id);
-        field.get_options().completion.is_some()
-            || field.get_options().fielddata_analyzer.is_some()
-            || field.null_value.as_ref().map_or(0, String::len) > MAX_PLAIN_NULL_VALUE_BYTES
-            || self
-                .schema
-                .find_expanding_pipeline(input.field_id)
-                .is_some()
-    }
-
-    fn is_member_amplifying(&self, member_id: MemberId) -> bool {
-        *self.is_amplifying[usize::from(member_id)].get_or_init(|| {
-            let inputs = &self.schema.members[usize::from(member_id)].inputs;
-            let mut input_counts = BTreeMap::<_, usize>::new();
-            for input in inputs
-                .iter()
-                .filter(|_| inputs.len() > MAX_PLAIN_INPUT_COUNT)
-            {
-                *input_counts.entry(&input.path).or_default() += 1;
-            }
-            input_counts
-                .values()
-                .any(|&count| count > MAX_PLAIN_INPUT_COUNT)
-                || inputs.iter().any(|input| self.is_input_amplifying(input))
-        })
-    }
-
-    /// Returns whether the mapping can multiply the values of `operation`.
-    fn is_amplifying(&self, operation: &Operation<'_>) -> bool {
-        let upsert_document = (operation.kind == OperationKind::Upsert)
-            .then(|| operation.members.get_upsert_document());
-        (operation.members.clone())
-            .chain(upsert_document.into_iter().flatten())
-            .any(|member| matches!(member, Ok((MemberName::Mapped(id), _)) if self.is_member_amplifying(id)))
-    }
-
-    /// Returns for each member whether one of its fields has another member as an input, or describes children.
-    fn list_sharing_members(&self) -> Vec<bool> {
-        let mut shares_field = vec![false; self.schema.members.len()];
-        let mut first_members = vec![None; self.schema.fields.len()];
-        for (index, member) in self.schema.members.iter().enumerate() {
-            for input in &member.inputs {
-                // A row with patched children is rewritten when they are replaced.
-                shares_field[index] |= self
-                    .schema
-                    .get_field(input.field_id)
-                    .get_child_role()
-                    .is_some();
-                let first_index = *first_members[usize::from(input.field_id)].get_or_insert(index);
-                if first_index != index {
-                    (shares_field[first_index], shares_field[index]) = (true, true);
-                }
-            }
-        }
-        shares_field
-    }
-
-    /// Returns whether `operation` can make its shard index stored values again. After a change of the schema, any patch can.
-    fn depends_on_row(&self, operation: &Operation<'_>) -> bool {
-        let is_shared = |member_id| {
-            self.shares_field
-                .get_or_init(|| self.list_sharing_members())[usize::from(member_id)]
-        };
-        operation.extension.is_some()
-            || is_patch(operation)
-                && (self.schema.get_version() > 0
-                    || operation.members.clone().flatten().any(|(name, value)| {
-                        is_object(value) || matches!(name, MemberName::Mapped(id) if is_shared(id))
-                    }))
-    }
-}
-
-fn is_patch(operation: &Operation<'_>) -> bool {
-    matches!(
-        operation.kind,
-        OperationKind::Update | OperationKind::Upsert
-    )
-}
-
-/// Iterates over the operations of `part` with their encodings.
-fn list_operations(part: &ShardOperations) -> impl Iterator<Item = (Operation<'_>, &[u8])> {
-    let mut decoder = OperationDecoder::new(&part.encoded);
-    std::iter::from_fn(move || {
-        let remainder = decoder.get_remaining_bytes();
-        let operation = decoder.next()?.ok()?;
-        let size_bytes = remainder.len() - decoder.get_remaining_bytes().len();
-        Some((operation, &remainder[..size_bytes]))
-    })
-}
-
-/// The operations of one request that need a forecast.
-#[derive(Default)]
-pub(super) struct ForecastPlan {
-    /// Each with the index of its part.
-    documents: Vec<(usize, Vec<u8>)>,
-    /// All operations of a key are in one of these, in their order.
-    slices: Vec<(usize, Bytes)>,
-}
-
-impl ForecastPlan {
-    /// Returns `None` if the size of `parts` bounds their cost, or if they are one operation, which a shard may refuse itself.
-    pub(super) fn plan_forecast(schema: &Schema, parts: &[ShardOperations]) -> Option<Self> {
-        let classifier = Classifier::new(schema);
-        let operation_count: usize = parts.iter().map(|part| part.operation_count as usize).sum();
-        // A shard checks its limits before an operation, and one with n-grams can exceed a node's memory.
-        let has_expanding_field =
-            || (0..schema.fields.len()).any(|id| schema.find_expanding_pipeline(id as _).is_some());
-        if operation_count == 1 && !has_expanding_field() {
-            return None;
-        }
-        let has_many_patches = operation_count > MAX_UNMEASURED_PATCH_COUNT
-            && (parts.iter().flat_map(list_operations))
-                .filter(|(operation, _)| is_patch(operation))
-                .count()
-                > MAX_UNMEASURED_PATCH_COUNT;
-        let mut plan = Self::default();
-        for (part_index, part) in parts.iter().enumerate() {
-            let (mut dependent_keys, mut has_amplifying_operation) = (BTreeSet::new(), false);
-            for (operation, _) in list_operations(part) {
-                if has_many_patches && is_patch(&operation) || classifier.depends_on_row(&operation)
-                {
-                    dependent_keys.insert(operation.key);
-                } else {
-                    has_amplifying_operation |= classifier.is_amplifying(&operation);
-                }
-            }
-            if has_amplifying_operation || !dependent_keys.is_empty() {
-                plan.add_part(&classifier, (part_index, part), dependent_keys);
-            }
-        }
-        (!plan.documents.is_empty() || !plan.slices.is_empty()).then_some(plan)
-    }
-
-    fn add_part(
-        &mut self,
-        classifier: &Classifier<'_>,
-        (part_index, part): (usize, &ShardOperations),
-        dependent_keys: BTreeSet<&str>,
-    ) {
-        let mut slices = vec![Vec::new(); part.encoded.len().div_ceil(CALL_BYTES)];
-        let slice_indexes =
-            BTreeMap::from_iter(dependent_keys.into_iter().zip((0..slices.len()).cycle()));
-        let mut documents = Vec::new();
-        for (operation, encoded) in list_operations(part) {
-            match slice_indexes.get(operation.key) {
-                Some(&slice_index) => slices[slice_index].extend_from_slice(encoded),
-                None if classifier.is_amplifying(&operation) => {
-                    documents.extend_from_slice(encoded)
-                }
-                None => {}
-            }
-        }
-        (self.documents).extend((!documents.is_empty()).then_some((part_index, documents)));
-        let slices = slices.into_iter().filter(|slice| !slice.is_empty());
-        (self.slices).extend(slices.map(|slice| (part_index, slice.into())));
-    }
+pub(super) fn count_logged_bytes(parts: &[ShardOperations]) -> u64 {
+    parts.iter().map(|part| part.encoded.len() as u64).sum()
 }
 
 /// Fails if the `cost` of one shard, or the `output_bytes` of the node `node_name`, exceed their limits.
@@ -258,17 +90,45 @@ impl Gateway {
         }
     }
 
-    /// Returns the cost of each of `parts`. Fails if one node or shard would never admit it.
+    /// If `measures_documents`, the plan bounds no operation by its size.
+    pub(super) async fn plan_forecast(
+        &self,
+        index: &Index,
+        parts: &[ShardOperations],
+        measures_documents: bool,
+    ) -> ForecastPlan {
+        let (inbox, index_id, now) = (self.write_inbox.clone(), index.id, self.runtime.get_time());
+        let may_have_large_rows = move |shard_id| {
+            let shards = inbox.small_row_shards.lock();
+            (shards.get(&ShardKey { index_id, shard_id })).is_none_or(|&end_time| end_time <= now)
+        };
+        let plan = move |schema: &Schema, parts: &[ShardOperations]| {
+            ForecastPlan::plan_forecast(schema, parts, measures_documents, may_have_large_rows)
+        };
+        if count_logged_bytes(parts) <= MAX_INLINE_BYTES as u64 {
+            return plan(&index.definition.schema, parts);
+        }
+        let (definition, parts) = (index.definition.clone(), parts.to_vec());
+        let job = move || plan(&definition.schema, &parts);
+        self.runtime.run_job(Pool::Query, job).await
+    }
+
+    /// Returns the forecast of each of `parts`. Fails if one node or shard would never admit it.
     pub(super) async fn forecast_parts(
         &self,
         index: &Index,
         parts: &[ShardOperations],
         plan: ForecastPlan,
-    ) -> Result<Vec<WriteCost>> {
-        let ForecastPlan { documents, slices } = plan;
+    ) -> Result<Vec<PartForecast>> {
+        let ForecastPlan {
+            mut forecasts,
+            documents,
+            slices,
+        } = plan;
         let mut costs = vec![WriteCost::default(); parts.len()];
         if !documents.is_empty() {
-            costs = self.forecast_documents(index, documents, costs).await?;
+            let logged_bytes = count_logged_bytes(parts);
+            costs = (self.forecast_documents(index, logged_bytes, documents, costs)).await?;
         }
         if !slices.is_empty() {
             let call_owners = || async {
@@ -286,29 +146,35 @@ impl Gateway {
                 }));
                 try_join_all(calls).await
             };
-            for (part_index, cost) in self
+            for (part_index, (cost, row_growths)) in self
                 .retry_while_unavailable(call_owners)
                 .await?
                 .into_iter()
                 .flatten()
             {
                 costs[part_index] = cost;
+                forecasts[part_index].add_row_growths(row_growths);
             }
         }
-        Ok(costs)
+        for (forecast, cost) in forecasts.iter_mut().zip(costs) {
+            forecast.cost += cost;
+        }
+        Ok(forecasts)
     }
 
     /// Adds the cost of `documents` to `costs`.
     async fn forecast_documents(
         &self,
         index: &Index,
+        logged_bytes: u64,
         documents: Vec<(usize, Vec<u8>)>,
         mut costs: Vec<WriteCost>,
     ) -> Result<Vec<WriteCost>> {
         let definition = index.definition.clone();
         // The analysis ends where no placement could help, if the other nodes are like this one.
         let node_count = self.endpoint.state.load().members.len().max(1) as u64;
-        let max_bytes = compute_output_capacity(&self.config, 0).saturating_mul(node_count);
+        let max_bytes =
+            compute_max_output(&self.config, logged_bytes / node_count).saturating_mul(node_count);
         let node_name = self.endpoint.member.name.clone();
         let forecast = move || {
             let mut output_bytes = 0;
@@ -328,7 +194,7 @@ impl Gateway {
         self.runtime.run_job(Pool::Query, forecast).await
     }
 
-    /// Returns the index and the total cost of each part that `slices` belong to. `costs` are those of the documents.
+    /// Returns the index, the total cost and the growth of the rows of each part that `slices` belong to. `costs` are those of the documents.
     async fn forecast_on_owner(
         &self,
         index: &Index,
@@ -336,7 +202,7 @@ impl Gateway {
         owner: NodeId,
         slices: Vec<(usize, Bytes)>,
         costs: Vec<WriteCost>,
-    ) -> Result<BTreeMap<usize, WriteCost>> {
+    ) -> Result<BTreeMap<usize, (WriteCost, BTreeMap<String, u64>)>> {
         let (mut totals, mut output_bytes) = (BTreeMap::new(), 0);
         let mut remainder = &slices[..];
         while !remainder.is_empty() {
@@ -356,18 +222,39 @@ impl Gateway {
                 read_timestamp: (self.coordinator.publication.read().as_ref())
                     .and_then(|publication| publication.indexes.get(&index.id))
                     .map_or_else(Default::default, |publication| publication.read_timestamp),
+                logged_bytes: count_logged_bytes(parts),
                 parts: Vec::from_iter(sent_slices.iter().map(create_part)),
             };
+            let end_time = self.runtime.get_time() + SMALL_ROWS_LIFETIME;
             let reply = (self.replicas.call_node(owner, request, Alternative::None)).await?;
             let node_name = self.find_node_name(owner);
-            for (&(part_index, _), cost) in sent_slices.iter().zip(reply.costs) {
-                let total = totals.entry(part_index).or_insert(costs[part_index]);
-                *total += cost;
-                output_bytes += cost.output_bytes;
+            for (slice, part) in sent_slices.iter().zip(reply.parts) {
+                let part_end_time = (!part.has_large_rows).then_some(end_time);
+                self.record_small_rows(create_part(slice).0, part_end_time);
+                let (total, row_growths) =
+                    (totals.entry(slice.0)).or_insert((costs[slice.0], BTreeMap::new()));
+                *total += part.cost;
+                row_growths.extend(part.row_growths);
+                output_bytes += part.cost.output_bytes;
                 check_cost(*total, &node_name, output_bytes, reply.max_output_bytes)?;
             }
         }
         Ok(totals)
+    }
+
+    /// `end_time` is `None` if the shard has a large row.
+    fn record_small_rows(&self, key: ShardKey, end_time: Option<Time>) {
+        let (mut shards, now) = (
+            self.write_inbox.small_row_shards.lock(),
+            self.runtime.get_time(),
+        );
+        let Some(end_time) = end_time else {
+            shards.remove(&key);
+            return;
+        };
+        if shards.insert(key, end_time).is_none() {
+            shards.retain(|_, end_time| *end_time > now);
+        }
     }
 
     pub(super) fn find_node_name(&self, node_id: NodeId) -> String {
@@ -375,14 +262,12 @@ impl Gateway {
         (state.members.get(&node_id)).map_or_else(String::new, |member| member.name.clone())
     }
 
-    /// Returns the bytes that a request with `costs` counts for in its index's window, in addition to its size. A full
-    /// window has half of a node's capacity. This node's stands for that of the others.
-    pub(super) fn weigh_costs(&self, costs: &[WriteCost]) -> usize {
-        let total = costs
-            .iter()
-            .fold(WriteCost::default(), |total, &cost| total + cost);
+    /// Returns the bytes that a request of `logged_bytes` with the cost `total` counts for in its index's window, in addition
+    /// to its size. A full window has half of a node's capacity. This node's stands for that of the others.
+    pub(super) fn weigh_cost(&self, total: WriteCost, logged_bytes: u64) -> usize {
+        let excess_bytes = compute_excess_bytes(total.output_bytes, logged_bytes);
         let capacity_bytes = compute_output_capacity(&self.config, self.replicas.get_heap_bytes());
-        let window_fraction = (2.0 * total.output_bytes as f64 / capacity_bytes.max(1) as f64)
+        let window_fraction = (2.0 * excess_bytes as f64 / capacity_bytes.max(1) as f64)
             .max(total.work_bytes as f64 / WriteCost::MAX_WORK_BYTES as f64);
         (window_fraction.min(1.0) * self.get_max_window_bytes()) as usize
             + total.result_bytes as usize

@@ -11,6 +11,7 @@ use freshdex_runtime::Time;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::forecast::SmallRowShards;
 use super::write_request::WriteRequest;
 use crate::rpc::{Context, EventSink};
 
@@ -25,6 +26,7 @@ pub(super) struct WriteInbox {
     signal: EventSink<()>,
     /// Bounds the postings of large requests to all indexes together, which the window of each index does not.
     pub expansion_permits: Semaphore,
+    pub small_row_shards: SmallRowShards,
 }
 
 #[derive(Default)]
@@ -39,6 +41,7 @@ impl WriteInbox {
             state: Mutex::default(),
             signal,
             expansion_permits: Semaphore::new(EXPANSION_PERMIT_COUNT as usize),
+            small_row_shards: SmallRowShards::default(),
         }
     }
 

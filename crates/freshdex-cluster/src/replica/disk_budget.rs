@@ -110,10 +110,13 @@ impl DiskUsage {
             .saturating_sub(self.get_unused_reserve_bytes())
     }
 
-    /// Returns the size of the largest write that may be logged now. It leaves merges half of their reserve.
-    pub(super) fn get_admissible_bytes(&self) -> u64 {
+    /// Returns the size of the largest write that may be logged now. It leaves merges half of their reserve. Its request's
+    /// other batches, of `other_bytes`, may come to this node too, so it leaves them up to what keeps writes unthrottled.
+    pub(super) fn get_admissible_bytes(&self, other_bytes: u64) -> u64 {
+        let half_reserve_bytes = self.get_unused_reserve_bytes() / 2;
+        let left_bytes = other_bytes.min(half_reserve_bytes + self.get_throttle_bytes());
         (self.get_available_bytes(SpacePurpose::Merge))
-            .saturating_sub(self.get_unused_reserve_bytes() / 2)
+            .saturating_sub(half_reserve_bytes + left_bytes)
     }
 
     /// Returns whether the flushes do not fit, or writes would be refused even if the flushes took no space.

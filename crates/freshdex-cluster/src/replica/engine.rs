@@ -291,7 +291,10 @@ impl Engine {
         self.update_disk_share();
         let admission = match self.disk_share.admission {
             // Only deletes can end such a shortage. The backlog pressure bounds their memory.
-            DiskAdmission::NoWrites if self.storage.has_permanent_disk_shortage() => {
+            DiskAdmission::NoWrites
+                if self.storage.has_permanent_disk_shortage()
+                    || !(self.events.host.disk_budget.get_usage()).has_space_for_flushes() =>
+            {
                 DiskAdmission::OnlyDeletes
             }
             admission => admission,

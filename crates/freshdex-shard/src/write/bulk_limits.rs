@@ -1,10 +1,12 @@
 //! Keeps the shard's limits from refusing a part of a bulk.
 //!
 //! A bulk is admitted as a whole before it is logged. Its [`BulkRange`] exempts its operations from the limits of
-//! [`crate::amplification`], whatever other requests have cost. The exemption ends only if the bulk costs far more than its
-//! [forecast](super::forecast), because its rows have changed since. Otherwise it could exhaust the memory at each replay.
+//! [`crate::amplification`], whatever other requests have cost. The exemption ends only if its scripts and patches cost far more
+//! than their [forecast](super::forecast), because their rows have changed since in a way that no reservation has excluded.
+//! Otherwise it could exhaust the memory at each replay. The cost of a document depends on no row, and never ends it.
 
 use freshdex_core::batch_header::{BatchHeader, BulkRange};
+use freshdex_core::operation::{Operation, OperationKind};
 
 use super::forecast::WriteCost;
 
@@ -21,6 +23,8 @@ pub struct BulkLimits {
     output_limit_bytes: u64,
     /// Of the last of `ranges`, beyond its allowance.
     used: WriteCost,
+    /// Of the last of `ranges`, up to [`WriteCost::FREE_PATCH_COUNT`].
+    free_patch_count: usize,
 }
 
 impl BulkLimits {
@@ -31,6 +35,7 @@ impl BulkLimits {
             ranges,
             output_limit_bytes,
             used: WriteCost::default(),
+            free_patch_count: 0,
         }
     }
 
@@ -44,7 +49,7 @@ impl BulkLimits {
         let is_first =
             (self.ranges.last()).is_some_and(|range| range.first_index as usize == index);
         if is_first {
-            self.used = WriteCost::default();
+            (self.used, self.free_patch_count) = (WriteCost::default(), 0);
         }
         is_first
     }
@@ -65,8 +70,20 @@ impl BulkLimits {
     }
 
     #[inline]
-    pub fn record_operation(&mut self, logged_bytes: usize, cost: WriteCost) {
-        let allowance_bytes = FREE_FACTOR * logged_bytes as u64 + FREE_BYTES_PER_OPERATION;
+    pub fn record_operation(&mut self, operation: &Operation<'_>, cost: WriteCost) {
+        if operation.extension.is_none() {
+            if !matches!(
+                operation.kind,
+                OperationKind::Update | OperationKind::Upsert
+            ) {
+                return;
+            } else if self.free_patch_count < WriteCost::FREE_PATCH_COUNT {
+                self.free_patch_count += 1;
+                return;
+            }
+        }
+        let logged_bytes = operation.count_logged_bytes() as u64;
+        let allowance_bytes = FREE_FACTOR * logged_bytes + FREE_BYTES_PER_OPERATION;
         self.used += cost.subtract_allowance(allowance_bytes);
     }
 }

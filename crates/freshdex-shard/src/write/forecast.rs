@@ -1,8 +1,10 @@
 //! Estimates the cost of operations before they are logged, so that a request is admitted or refused as a whole.
 //!
-//! A forecast runs each script on a snapshot, to which it adds the request's earlier changes of the same key. It assumes
-//! that every `if_seq_no` of a patch holds and that no patch is a `noop`, so it errs on the high side. No result of an
-//! operation is computed from it, so it may change without a new semantics version.
+//! A forecast runs each script on a snapshot, to which it adds the request's earlier changes of the same key. Where the
+//! snapshot does not decide whether an operation succeeds, it runs again under the other [`Assumption`], and the costlier run
+//! counts. No result of an operation is computed from it, so it may change without a new semantics version.
+
+mod changed_row;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, AddAssign};
@@ -13,28 +15,31 @@ use freshdex_core::operation::{
     Condition, Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationDecoder,
     OperationKind, SourceValue,
 };
-use freshdex_core::schema::MemberId;
-use freshdex_core::search::SourceFilter;
 use freshdex_core::value::is_object;
 use freshdex_core::value_budget::MAX_FIELD_VALUE_BYTES;
 use freshdex_core::{FieldId, Result, Schema, Timestamp, Version};
-use freshdex_row::{KeyState, MemberMap, Resolution, RowReader, decide_change, is_array};
+use freshdex_row::{
+    KeyState, Resolution, RowReader, decide_change, detects_noop, is_array, is_same_value,
+};
+use freshdex_script::ScriptCall;
 use serde::{Deserialize, Serialize};
 
-use super::BatchContext;
-use super::extension::{
-    CurrentRow, READ_BYTES_PER_WRITTEN_BYTE, exceeds_value_limit, measure_detail,
-};
-use super::stored_row::StoredRow;
+use self::changed_row::{ChangedRow, GroupRewrites, PatchRun, RowChanges, open_row};
+use super::extension::{READ_BYTES_PER_WRITTEN_BYTE, exceeds_value_limit, measure_detail};
+use super::patch::is_small_patch;
 use super::value_meter::{ATTRIBUTE_VALUE_BYTES, ValueMeter};
+use super::window::{BatchItem, decode_members};
 use crate::amplification::compute_output_allowance;
-use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, MAX_SMALL_GROUP_BYTES};
+use crate::layout::MAX_SMALL_GROUP_BYTES;
 use crate::manifest::SchemaPoint;
 use crate::read::SourceMember;
 use crate::{Shard, Snapshot};
 
 /// An analysis that fails has mostly run steps of patterns, which are slower than the work of producing tokens.
 const FAILED_ANALYSIS_FACTOR: u64 = 8;
+
+/// After this many patches of a row, its groups count as rewritten, which avoids reading the replaced values again and again.
+const MAX_COMPARED_PATCH_COUNT: usize = 4;
 
 /// What operations cost one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,10 +58,15 @@ impl WriteCost {
     /// The results of one request are one message of a shard.
     pub const MAX_RESULT_BYTES: u64 = 32 << 20;
 
-    pub(super) fn from_output(output_bytes: u64) -> Self {
+    /// The cost of this many patches never ends the exemption of their bulk, so a few patches of scalars need no forecast.
+    pub const FREE_PATCH_COUNT: usize = 16;
+    /// What an operation adds to the directory and to its batch's results, whatever its values.
+    pub const OUTPUT_BYTES_PER_OPERATION: u64 = 128;
+
+    pub fn from_output(output_bytes: u64) -> Self {
         Self {
             output_bytes,
-            ..Self::from_work(output_bytes / 2)
+            ..Self::default()
         }
     }
 
@@ -77,6 +87,14 @@ impl WriteCost {
             output_bytes: self.output_bytes.saturating_sub(allowance_bytes),
             work_bytes: self.work_bytes.saturating_sub(allowance_bytes),
             ..self
+        }
+    }
+
+    fn to_maximum(self, other: Self) -> Self {
+        Self {
+            output_bytes: self.output_bytes.max(other.output_bytes),
+            work_bytes: self.work_bytes.max(other.work_bytes),
+            result_bytes: self.result_bytes.max(other.result_bytes),
         }
     }
 
@@ -107,7 +125,18 @@ impl AddAssign for WriteCost {
     }
 }
 
-/// Sums the cost of each operation beyond its allowance. Ends early once the sum exceeds the limits.
+/// The result of [`Shard::forecast_operations`].
+#[derive(Debug, Default)]
+pub struct Forecast {
+    /// It is incomplete if it [exceeds the limits](WriteCost::exceeds_limits).
+    pub cost: WriteCost,
+    /// By key, the bytes that scripts add to the row.
+    pub row_growths: BTreeMap<String, u64>,
+    /// Without such a row, the cost of a patch of scalars is bounded by a few KiB.
+    pub has_large_rows: bool,
+}
+
+/// Sums the whole output of each operation, and its work beyond its allowance. Ends early once the sum exceeds the limits.
 fn sum_costs<'a>(
     encoded_operations: &'a [u8],
     max_output_bytes: u64,
@@ -117,7 +146,10 @@ fn sum_costs<'a>(
     for (index, operation) in OperationDecoder::new(encoded_operations).enumerate() {
         let operation = operation?;
         let allowance_bytes = compute_output_allowance(operation.count_logged_bytes());
-        total += forecast_operation(index, &operation)?.subtract_allowance(allowance_bytes);
+        let mut cost = forecast_operation(index, &operation)?;
+        cost.work_bytes = cost.work_bytes.saturating_sub(allowance_bytes);
+        cost.output_bytes += WriteCost::OUTPUT_BYTES_PER_OPERATION + operation.key.len() as u64;
+        total += cost;
         if total.exceeds_limits(max_output_bytes) {
             break;
         }
@@ -131,7 +163,7 @@ pub fn forecast_documents(
     encoded_operations: &[u8],
     max_output_bytes: u64,
 ) -> Result<WriteCost> {
-    let mut meter = ValueMeter::default();
+    let mut meter = ValueMeter::for_documents();
     sum_costs(encoded_operations, max_output_bytes, |_, operation| {
         let mut measure = |members: MemberDecoder<'_>| -> Result<_> {
             Ok(measure_members(
@@ -175,23 +207,29 @@ fn measure_payload(value: SourceValue<'_>) -> usize {
 }
 
 impl Shard {
-    /// Returns the cost of operations that were encoded with `schema`, beyond what their size explains, if they were
-    /// applied now. It is incomplete if it [exceeds the limits](WriteCost::exceeds_limits).
+    /// Returns the cost of operations that were encoded with `schema`, if they were applied now.
     pub fn forecast_operations(
         &self,
         schema: &Schema,
         encoded_operations: &[u8],
         max_output_bytes: u64,
-    ) -> Result<WriteCost> {
+    ) -> Result<Forecast> {
         let snapshot = self.get_snapshot(Timestamp::MAX)?;
         let mut schema_point = *self.schema_point.lock();
         if let Some(changes) = schema.changes.get(schema_point.version as usize..) {
             schema_point.record_changes(changes, Version::MAX);
         }
+        let deltas = (snapshot.get_sources()).get_family(snapshot.get_layout().delta_family);
+        let mut forecast = Forecast {
+            has_large_rows: deltas.stored.has_entries(),
+            ..Forecast::default()
+        };
         let mut forecaster = Forecaster {
             snapshot: snapshot.extend_schema(schema, schema.get_version())?,
             schema_point,
             meter: ValueMeter::default(),
+            assumption: Assumption::Snapshot,
+            relevant_assumptions: BTreeSet::from([Assumption::Snapshot]),
         };
         let mut last_indexes = BTreeMap::<_, (usize, Option<usize>)>::new();
         for (index, operation) in OperationDecoder::new(encoded_operations).enumerate() {
@@ -200,91 +238,66 @@ impl Shard {
             *last_index = index;
             *last_extension_index = operation.extension.map(|_| index).or(*last_extension_index);
         }
-        let (mut changed_rows, mut arena) = (BTreeMap::<_, RowChanges>::new(), Bump::new());
-        let cost = sum_costs(encoded_operations, max_output_bytes, |index, operation| {
-            let (last_index, last_extension_index) = last_indexes[operation.key];
-            let mut changes = changed_rows.remove(operation.key).unwrap_or_default();
-            changes.is_read_later = last_extension_index >= Some(index);
-            arena.reset();
-            let cost = forecaster.forecast_operation(operation, &mut changes, &arena);
-            if index < last_index {
-                changed_rows.insert(operation.key, changes);
+        for assumption in Assumption::ALL {
+            if !forecaster.relevant_assumptions.contains(&assumption)
+                || forecast.cost.exceeds_limits(max_output_bytes)
+            {
+                continue;
             }
-            cost
-        })?;
-        forecaster.snapshot.verify_reads().map(|()| cost)
-    }
-}
-
-/// What the earlier operations of a request have done to one key.
-#[derive(Default)]
-struct RowChanges {
-    state: Option<KeyState>,
-    /// Whether the stored row has been replaced or deleted.
-    hides_stored_row: bool,
-    /// Whether the whole row has been written.
-    is_rewritten: bool,
-    /// Each encoded as a list of one member, by its key.
-    members: BTreeMap<String, Vec<u8>>,
-    run: PatchRun,
-    /// Whether a script or a result will read the row, so that objects must be merged.
-    is_read_later: bool,
-}
-
-/// The large values that consecutive patches of a row have paid for. The shard evaluates such patches at once.
-#[derive(Default)]
-struct PatchRun {
-    groups: BTreeSet<FamilyId>,
-    inputs: BTreeSet<MemberId>,
-}
-
-/// A stored row with [`RowChanges::members`].
-struct ChangedRow<'a, 'view> {
-    current: CurrentRow<'a, 'view>,
-    members: &'a BTreeMap<String, Vec<u8>>,
-    read_bytes: usize,
-}
-
-impl<'a> ChangedRow<'a, '_> {
-    fn decode_member(&mut self, encoded: &'a [u8]) -> Result<Option<SourceMember<'a>>> {
-        self.read_bytes += encoded.len();
-        MemberDecoder::new(encoded).next().transpose()
-    }
-
-    fn read_members(&mut self) -> Result<Vec<SourceMember<'a>>> {
-        let mut members: MemberMap<'a> = self.current.stored.read_renamed_members()?;
-        for encoded in self.members.values() {
-            members.extend(self.decode_member(encoded)?);
+            (forecaster.assumption, forecaster.meter) = (assumption, ValueMeter::default());
+            let (mut changed_rows, mut arena) = (BTreeMap::<_, RowChanges>::new(), Bump::new());
+            let cost = sum_costs(encoded_operations, max_output_bytes, |index, operation| {
+                let (last_index, last_extension_index) = last_indexes[operation.key];
+                let mut changes = changed_rows.remove(operation.key).unwrap_or_default();
+                changes.is_read_later = last_extension_index >= Some(index);
+                changes.has_later_operation = index < last_index;
+                arena.reset();
+                let cost = forecaster.forecast_operation(operation, &mut changes, &arena);
+                changes.has_earlier_operation = true;
+                if changes.has_later_operation {
+                    changed_rows.insert(operation.key, changes);
+                } else if changes.growth_bytes > 0 {
+                    let growth_bytes = forecast
+                        .row_growths
+                        .entry(operation.key.to_owned())
+                        .or_default();
+                    *growth_bytes = changes.growth_bytes.max(*growth_bytes);
+                }
+                cost
+            })?;
+            forecast.cost = forecast.cost.to_maximum(cost);
         }
-        Ok(Vec::from_iter(members))
+        forecaster.snapshot.verify_reads().map(|()| forecast)
     }
 }
 
-impl<'a> RowReader<'a> for ChangedRow<'a, '_> {
-    fn read_member(&mut self, name: &'a str) -> Result<Option<SourceValue<'a>>> {
-        match self.members.get(name) {
-            Some(encoded) => Ok(self.decode_member(encoded)?.map(|member| member.1)),
-            None => self.current.read_member(name),
-        }
-    }
+/// How one run decides the operations whose success is uncertain.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Assumption {
+    /// The snapshot decides each condition, and each patch is valid.
+    Snapshot,
+    /// An `if_seq_no` above the snapshot's version holds.
+    FutureConditionsHold,
+    /// An operation that may fail, and would remove large values from its row, leaves them to the later operations.
+    RemovalsFail,
+}
 
-    fn read_source(&mut self, filter: &SourceFilter) -> Result<String> {
-        let members = self.read_members()?;
-        let evaluator = self.current.stored.get_evaluator();
-        let source_json = evaluator.write_source(&members, filter, &mut self.read_bytes)?;
-        self.read_bytes += source_json.len();
-        Ok(source_json)
-    }
-
-    fn may_have_path_key(&mut self) -> Result<bool> {
-        self.current.may_have_path_key()
-    }
+impl Assumption {
+    /// A run can make only later ones relevant.
+    const ALL: [Self; 3] = [
+        Self::Snapshot,
+        Self::FutureConditionsHold,
+        Self::RemovalsFail,
+    ];
 }
 
 struct Forecaster {
     snapshot: Snapshot,
     schema_point: SchemaPoint,
     meter: ValueMeter,
+    assumption: Assumption,
+    /// Those that would decide an operation differently.
+    relevant_assumptions: BTreeSet<Assumption>,
 }
 
 impl Forecaster {
@@ -349,8 +362,14 @@ impl Forecaster {
                 && (row.current.stored.keeps_dotted_keys()?
                     || (self.schema_point)
                         .is_row_outdated(&mut row.current.stored, *sequence_number)?);
-            if let Condition::IfSequenceNumber(expected) = operation.condition {
-                *sequence_number = expected;
+            if let Condition::IfSequenceNumber(expected) = operation.condition
+                && (snapshot.get_version() + 1..Version::MAX).contains(&expected)
+            {
+                self.relevant_assumptions
+                    .insert(Assumption::FutureConditionsHold);
+                if self.assumption != Assumption::Snapshot {
+                    *sequence_number = expected;
+                }
             }
         }
 
@@ -404,13 +423,44 @@ impl Forecaster {
             true => operation.members.clone(),
             false => operation.members.get_upsert_document(),
         };
-        let mut members = members.collect::<Result<Vec<_>>>()?;
+        let (decoder, mut members) = (members, Vec::new());
+        decode_members(decoder, snapshot.get_layout(), &mut members)?;
         members.retain(|member| Some(member.0) != edited_member);
+        let has_large_changes = changes.written_bytes > MAX_SMALL_GROUP_BYTES;
+        let is_large = row
+            .current
+            .stored
+            .has_entry(snapshot.get_layout().delta_family);
+        let is_first_large_patch = is_patch && is_large && !changes.has_earlier_operation;
+        if is_first_large_patch
+            && script.is_none()
+            && !is_outdated
+            && is_noop(&mut row, operation, &members)?
+        {
+            return Ok(cost);
+        }
         cost += measure_members(&mut self.meter, evaluator.schema, &members);
         if is_patch {
-            let mut is_rewritten = is_outdated;
-            is_rewritten |=
-                !changes.is_rewritten && row.current.stored.has_child_patches_in(&members);
+            let has_child_patches = changes.has_child_patches
+                || edited_member.is_some()
+                || (!changes.is_rewritten && row.current.stored.has_child_patches());
+            let item = BatchItem {
+                index: 0,
+                operation,
+                key_hash: 0,
+                members: &members,
+            };
+            // The stored row does not show what the request's earlier operations have enlarged or patched.
+            let has_children = |member: &SourceMember<'_>| {
+                let layout = snapshot.get_layout();
+                (layout.patched_members.iter())
+                    .any(|patched| MemberName::Mapped(patched.0) == member.0)
+            };
+            let mut is_rewritten = is_outdated
+                || (has_child_patches
+                    && (has_large_changes
+                        || members.iter().any(has_children)
+                        || !is_small_patch(&row.current.stored, &item, false)?));
             is_rewritten |= row.current.stored.needs_whole_row(&members)?;
             if row.current.stored.bound_added_children(&members) > 0 {
                 changes.run = PatchRun::default();
@@ -425,86 +475,103 @@ impl Forecaster {
             cost += match is_rewritten {
                 true => measure_members(&mut self.meter, evaluator.schema, &row.read_members()?),
                 false => {
-                    measure_kept_values(&mut self.meter, &mut row, &members, &mut changes.run)?
+                    let (run, rewrites) = (&mut changes.run, &mut changes.rewrites);
+                    measure_kept_values(&mut self.meter, &mut row, &members, run, rewrites)?
+                        + measure_due_rewrites(&mut row, &members, rewrites)?
                 }
             };
+            cost.work_bytes += cost.output_bytes / 2;
             changes.is_rewritten |= is_rewritten;
-        }
-
-        let mut new_members = Vec::new();
-        for (name, mut value) in members {
-            let key = evaluator.get_member_key(name);
-            if is_patch
-                && is_object(value)
-                && let Some(old_value) = match changes.is_read_later {
-                    true => row.read_member(key)?,
-                    false => continue,
-                }
-            {
-                value = evaluator.merge_values(old_value, value)?;
-            }
-            let mut encoded = Vec::new();
-            MembersEncoder::new(&mut encoded).push_member(name, value);
-            new_members.push((key.to_owned(), encoded));
+            let has_loop = || {
+                let call = script.and_then(|script| ScriptCall::decode_call(script).ok());
+                call.is_some_and(|call| call.find_keyed_loop().is_some())
+            };
+            changes.has_child_patches = (has_child_patches && !is_rewritten)
+                || (changes.has_later_operation
+                    && !snapshot.get_layout().patched_members.is_empty()
+                    && has_loop());
         }
         if script.is_some() {
             cost += measure_reads(&row);
         }
+
+        // A patch that only shortens one string exceeds no limit of its row.
+        let may_fail = operation.condition != Condition::None
+            || (is_patch && !matches!(members[..], [(_, SourceValue::String(_))]));
+        let reads_old_values = is_patch
+            && (changes.is_read_later || (is_first_large_patch && changes.has_later_operation));
+        let (mut new_members, mut is_removal, mut growth_bytes) = (Vec::new(), !is_patch, 0);
+        for (name, mut value) in members {
+            let key = evaluator.get_member_key(name);
+            let old_value = match reads_old_values {
+                true => row.read_member(key)?,
+                false if is_patch && is_object(value) => continue,
+                false => None,
+            };
+            if let Some(old_value) = old_value.filter(|_| is_object(value)) {
+                value = evaluator.merge_values(old_value, value)?;
+            }
+            let (old_bytes, new_bytes) =
+                (old_value.map_or(0, measure_payload), measure_payload(value));
+            is_removal |= old_bytes > new_bytes + MAX_SMALL_GROUP_BYTES;
+            growth_bytes += new_bytes.saturating_sub(old_bytes) as u64;
+            let mut encoded = Vec::new();
+            MembersEncoder::new(&mut encoded).push_member(name, value);
+            new_members.push((key.to_owned(), encoded));
+        }
         drop(row);
+        if may_fail && is_removal && changes.has_later_operation {
+            self.relevant_assumptions.insert(Assumption::RemovalsFail);
+            if self.assumption == Assumption::RemovalsFail {
+                return Ok(cost);
+            }
+        }
         if !is_patch {
             *changes = RowChanges {
                 hides_stored_row: true,
                 is_rewritten: true,
+                has_later_operation: changes.has_later_operation,
                 ..RowChanges::default()
             };
         }
-        changes.members.extend(new_members);
-        changes.state = Some(match (operation.kind, state) {
-            (OperationKind::Delete, _) => KeyState::Deleted { document_version },
-            (
-                _,
-                KeyState::Exists {
-                    sequence_number, ..
-                },
-            ) => KeyState::Exists {
-                document_version,
-                sequence_number,
-            },
+        changes.growth_bytes += script.map_or(0, |_| growth_bytes);
+        for (key, encoded) in new_members {
+            changes.written_bytes += encoded.len();
+            changes.written_bytes -=
+                (changes.members.insert(key, encoded)).map_or(0, |old| old.len());
+        }
+        changes.state = Some(match operation.kind {
+            OperationKind::Delete => KeyState::Deleted { document_version },
+            // Only a condition on a future sequence number can name it.
             _ => KeyState::Exists {
                 document_version,
-                sequence_number: Version::MAX,
+                sequence_number: Version::MAX - 1,
             },
         });
         Ok(cost)
     }
 }
 
-fn open_row<'a>(
-    snapshot: &'a Snapshot,
+/// Returns whether the `patch` of `operation` leaves `row` as it is.
+fn is_noop<'a>(
+    row: &mut ChangedRow<'a, '_>,
     operation: &Operation<'_>,
-    hides_stored_row: bool,
-    members: &'a BTreeMap<String, Vec<u8>>,
-    arena: &'a Bump,
-) -> Result<ChangedRow<'a, 'a>> {
-    let context = BatchContext {
-        definition: snapshot.get_definition(),
-        layout: snapshot.get_layout(),
-        sources: snapshot.get_sources(),
-        semantics: operation.semantics,
-    };
-    let view = snapshot.get_view();
-    let row_id = snapshot
-        .find_row(operation.key)
-        .filter(|_| !hides_stored_row);
-    let state = row_id.map_or(KeyState::Unknown, |row_id| KeyState::Exists {
-        document_version: view.read_bits(DOCUMENT_VERSION_COLUMN, row_id),
-        sequence_number: view.get_sequence_number(row_id),
-    });
-    Ok(ChangedRow {
-        current: CurrentRow::open_row(StoredRow::new(context, view, row_id, arena), state, false)?,
-        members,
-        read_bytes: 0,
-    })
+    patch: &[SourceMember<'a>],
+) -> Result<bool> {
+    if !detects_noop(operation) || operation.implied_objects.is_some() {
+        return Ok(false);
+    }
+    let evaluator = row.current.stored.get_evaluator();
+    for &(name, value) in patch {
+        let Some(old_value) = row.read_member(evaluator.get_member_key(name))? else {
+            return Ok(false);
+        };
+        let new_value = evaluator.merge_values(old_value, value)?;
+        if !is_same_value(old_value, new_value, operation.semantics)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn measure_reads(row: &ChangedRow<'_, '_>) -> WriteCost {
@@ -524,6 +591,7 @@ fn measure_kept_values<'a>(
     row: &mut ChangedRow<'a, '_>,
     patch: &[SourceMember<'a>],
     run: &mut PatchRun,
+    rewrites: &mut GroupRewrites,
 ) -> Result<WriteCost> {
     let (evaluator, layout) = (
         row.current.stored.get_evaluator(),
@@ -542,6 +610,7 @@ fn measure_kept_values<'a>(
                 row.current.delta.header.wasted_bytes + delta_bytes + measure_payload(value);
             let is_group_rewritten =
                 group_bytes <= MAX_SMALL_GROUP_BYTES || spent_bytes >= group_bytes / 2;
+            (rewrites.counted_groups).extend(is_group_rewritten.then_some(group));
             cost += WriteCost::from_output(match is_group_rewritten {
                 true => group_bytes,
                 false => delta_bytes,
@@ -566,4 +635,57 @@ fn measure_kept_values<'a>(
         }
     }
     Ok(cost)
+}
+
+/// Returns the cost of the large groups that are rewritten because of what `patch` and the earlier ones have removed from
+/// the row. That includes the groups of the delta's other members. A group's later rewrites cost less than its removed bytes.
+fn measure_due_rewrites<'a>(
+    row: &mut ChangedRow<'a, '_>,
+    patch: &[SourceMember<'a>],
+    rewrites: &mut GroupRewrites,
+) -> Result<WriteCost> {
+    let (evaluator, layout) = (
+        row.current.stored.get_evaluator(),
+        row.current.stored.context.layout,
+    );
+    if !row.current.stored.has_entry(layout.delta_family) {
+        return Ok(WriteCost::default());
+    }
+    rewrites.patch_count += 1;
+    let is_compared = rewrites.patch_count <= MAX_COMPARED_PATCH_COUNT;
+    for &(name, value) in patch {
+        let group = layout.get_group(name);
+        let removed_bytes = rewrites.removed_bytes.entry(group).or_default();
+        if is_compared
+            && row.current.stored.measure_payload(group)? > MAX_SMALL_GROUP_BYTES
+            && let Some(old_value) = row.read_member(evaluator.get_member_key(name))?
+        {
+            let kept_bytes = match is_object(value) {
+                true => measure_payload(evaluator.merge_values(old_value, value)?),
+                false => 0,
+            };
+            *removed_bytes += measure_payload(old_value).saturating_sub(kept_bytes);
+        }
+    }
+    for &name in row.current.delta.members.keys() {
+        rewrites
+            .removed_bytes
+            .entry(layout.get_group(name))
+            .or_default();
+    }
+    let spent_bytes = row.current.delta.header.wasted_bytes
+        + row.current.stored.measure_payload(layout.delta_family)?
+        + rewrites.removed_bytes.values().sum::<usize>();
+    let mut output_bytes = 0;
+    for (&group, &removed_bytes) in &rewrites.removed_bytes {
+        if rewrites.counted_groups.contains(&group) {
+            continue;
+        }
+        let group_bytes = row.current.stored.measure_payload(group)?;
+        if !is_compared || spent_bytes >= group_bytes / 2 {
+            rewrites.counted_groups.insert(group);
+            output_bytes += group_bytes.saturating_sub(removed_bytes);
+        }
+    }
+    Ok(WriteCost::from_output(output_bytes as u64))
 }

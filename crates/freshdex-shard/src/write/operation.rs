@@ -84,7 +84,7 @@ impl ShardWriter {
             result_bytes: measure_detail(&result) as u64,
         };
         amplification.record_output(logged_bytes, cost.output_bytes, batch.output_limit_bytes);
-        batch.bulk_limits.record_operation(logged_bytes, cost);
+        batch.bulk_limits.record_operation(operation, cost);
         amplification.set_reserve_use(false);
         if result.status.is_refusal() {
             batch.refused_keys.insert(operation.key, result.status);

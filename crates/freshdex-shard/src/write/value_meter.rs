@@ -24,9 +24,19 @@ pub(super) struct ValueMeter {
     sampled_terms: BTreeSet<u64>,
     /// The tokenizer of the last field with a built-in analyzer.
     tokenizer: Option<(FieldId, Box<Tokenizer>)>,
+    /// The limits of apply count an indexed text once per field, although no memtable keeps it there.
+    omits_texts: bool,
 }
 
 impl ValueMeter {
+    /// Returns a meter for operations that no limit of apply refuses.
+    pub fn for_documents() -> Self {
+        Self {
+            omits_texts: true,
+            ..Self::default()
+        }
+    }
+
     /// Returns the cost of indexing the `value` of a member in those of its fields that pass `is_selected`.
     pub fn measure_member(
         &mut self,
@@ -51,6 +61,7 @@ impl ValueMeter {
         match value {
             FieldValue::String(text) if matches!(field.kind, FieldKind::Text { .. }) => {
                 match field.is_indexed {
+                    true if self.omits_texts => self.measure_postings(schema, field_id, text),
                     true => text.len() as u64 + self.measure_postings(schema, field_id, text),
                     false => 0,
                 }
@@ -69,8 +80,7 @@ impl ValueMeter {
             let hash = xxh3_64_with_seed(term.as_bytes(), field_id.into());
             output_bytes += TextMemtableWriter::OUTPUT_BYTES_PER_TOKEN;
             if hash.is_multiple_of(TERM_SAMPLE_INTERVAL) && self.sampled_terms.insert(hash) {
-                output_bytes += TERM_SAMPLE_INTERVAL
-                    * (TextMemtableWriter::OUTPUT_BYTES_PER_TERM + term.len() as u64);
+                output_bytes += TERM_SAMPLE_INTERVAL * TextMemtableWriter::count_term_bytes(term);
             }
         };
         match schema

@@ -82,6 +82,12 @@ impl TextMemtableWriter {
             + self.token_count * Self::OUTPUT_BYTES_PER_TOKEN
     }
 
+    /// Returns what a new `term` adds to [`Self::count_output_bytes`].
+    pub fn count_term_bytes(term: &str) -> u64 {
+        let is_long = TermKey::new(term.as_bytes(), 0).is_long();
+        Self::OUTPUT_BYTES_PER_TERM + if is_long { term.len() as u64 } else { 0 }
+    }
+
     /// Indexes the `values` of one entry, and returns its totals. Its version must exceed that of every earlier entry.
     pub fn append_entry(&mut self, entry: EntryId, values: &[&str]) -> EntryTotals {
         let ordinal = self.memtable.entry_count.load(Relaxed);

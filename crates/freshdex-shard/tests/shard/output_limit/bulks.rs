@@ -12,6 +12,7 @@ fn forecast_writes(shard: &TestShard, writes: &[Write]) -> WriteCost {
         .shard
         .forecast_operations(&shard.definition.schema, &encoded, u64::MAX))
     .unwrap()
+    .cost
 }
 
 /// Applies `writes` with an output limit of 1 MiB. Those from `first_index` on are a bulk with `cost`.
@@ -130,12 +131,18 @@ fn expanding_documents_are_whole() {
 fn cheap_changes_of_large_rows_have_a_small_forecast() {
     let shard = create_shard_with_descriptions();
     let prices = create_patches(|key| (key, json!({"price": 2})));
-    assert_eq!(forecast_writes(&shard, &prices), WriteCost::default());
+    // That is the allowance of an operation, which no limit counts.
+    let max_output_bytes = WRITE_COUNT as u64 * (1 << 10);
+    let cost = forecast_writes(&shard, &prices);
+    assert!(
+        cost.output_bytes < max_output_bytes && cost.work_bytes == 0,
+        "{cost:?}"
+    );
     let scripts = Vec::from_iter(prices.into_iter().map(|write| Write {
         script: Some("ctx._source.price += 1"),
         ..write
     }));
-    assert_eq!(forecast_writes(&shard, &scripts).output_bytes, 0);
+    assert!(forecast_writes(&shard, &scripts).output_bytes < max_output_bytes);
     // The shard indexes the description once for all of them.
     let titles = create_patches(|number| (0, json!({"title": number.to_string()})));
     assert!(forecast_writes(&shard, &titles).output_bytes < 1 << 20);

@@ -179,3 +179,34 @@ fn bulk_is_whole_if_a_node_fails_during_its_admission() {
         Ok(())
     });
 }
+
+/// Each patch shortens one of two members of a group, which makes the shard copy the other one.
+#[test]
+fn scalar_patches_that_rewrite_large_rows_are_whole() {
+    run_with_capacity(16, async |fixture, _| {
+        let creation = fixture.owner.call_node(|node| async move {
+            let body = json!({"settings": {"number_of_shards": 8}, "mappings": {"dynamic": false}});
+            node.create_index(parse_index_definition(
+                "notes",
+                body.to_string().as_bytes(),
+            )?)
+            .await
+        });
+        let index = creation.await.context("the node is running")??;
+        let row = json!({"kept": "k".repeat(70_000), "title": "t".repeat(80_000)});
+        write_rows(
+            &fixture.owner,
+            &index,
+            (OperationKind::Index, ROW_COUNT),
+            row,
+        )
+        .await??;
+        sleep(10 * SECOND).await;
+        let statuses = patch_titles(&fixture.owner, &index, ROW_COUNT, "new".to_owned()).await??;
+        ensure!(
+            statuses == [OperationStatus::Updated; ROW_COUNT],
+            "a bulk is partial: {statuses:?}"
+        );
+        Ok(())
+    });
+}

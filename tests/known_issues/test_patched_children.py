@@ -1,6 +1,6 @@
-"""A patch rewrites a whole row whose children a script has patched, which the admission of its bulk omits."""
+"""A patch rewrites a whole row whose children a script has patched, which the admission of its bulk counts."""
 
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_test_case import NodeTestCase, run_node
 from servers import Json
 
@@ -40,11 +40,9 @@ class PatchedChildrenTest(NodeTestCase):
     def test_title_patches_are_atomic(self) -> None:
         self.check_title_patches(has_child_updates=False)
 
-    @expect_failure
     def test_title_patches_after_child_updates_are_atomic(self) -> None:
         self.check_title_patches(has_child_updates=True)
 
-    @expect_failure
     def test_child_updates_between_patches_are_atomic(self) -> None:
         self.create_index("shop", {"variants": VARIANTS, "totals": {"properties": STOCK_FIELDS}}, [create_row(3000)])
         lines: list[Json] = []

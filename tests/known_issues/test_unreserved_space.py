@@ -1,10 +1,10 @@
-"""One bulk exceeds the free space of a cache, because it reserves less than its flush takes."""
+"""A bulk reserves what its flushes take, so it does not exceed the free space of a cache."""
 
 import base64
 import random
 
 from cluster_harness import Cluster, ClusterTest, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 
@@ -51,13 +51,11 @@ class UnreservedSpaceTest(ClusterTest):
     def test_bulk_of_repeated_terms_blocks_no_later_write(self) -> None:
         self.check_terms(4)
 
-    @expect_failure
     def test_bulk_of_unique_terms_blocks_no_later_write(self) -> None:
         self.check_terms(28)
 
     def test_bulk_for_one_index_blocks_no_later_write(self) -> None:
         self.check_indexes(1)
 
-    @expect_failure
     def test_bulk_for_many_indexes_blocks_no_later_write(self) -> None:
         self.check_indexes(40)
