@@ -29,6 +29,15 @@ pub(crate) struct RowScript<'a> {
     context: SearchContext<'a>,
     runner: RefCell<ScriptRunner>,
     uses_score: bool,
+    /// The last run that has failed. A plan evaluates such a row again to decide whether it fails the search.
+    last_failure: RefCell<Option<FailedRun>>,
+}
+
+struct FailedRun {
+    row_id: RowId,
+    /// The row's `_score` or `_value`.
+    input: Option<f64>,
+    error: Error,
 }
 
 impl<'a> RowScript<'a> {
@@ -37,7 +46,18 @@ impl<'a> RowScript<'a> {
             context,
             runner: RefCell::new(ScriptRunner::new(script.clone())),
             uses_score: script.uses_score,
+            last_failure: RefCell::new(None),
         }
+    }
+
+    /// Returns the index of the row on which the script has last failed with the same input, and the error.
+    fn find_failure(&self, row_ids: &[RowId], inputs: &[f64]) -> Option<(usize, Error)> {
+        let failure = self.last_failure.borrow();
+        let failure = failure.as_ref()?;
+        let index = (0..row_ids.len()).find(|&index| {
+            row_ids[index] == failure.row_id && inputs.get(index).copied() == failure.input
+        })?;
+        Some((index, failure.error.clone()))
     }
 
     /// Calls `visit` with the index and the result of each row, in their order. `inputs` is empty, or has each row's
@@ -49,6 +69,8 @@ impl<'a> RowScript<'a> {
         inputs: &[f64],
         mut visit: impl FnMut(usize, ScriptOutput<'_, '_>) -> Result<Result<()>, ScriptError>,
     ) -> Result<()> {
+        let failure = self.find_failure(row_ids, inputs);
+        let row_ids = &row_ids[..failure.as_ref().map_or(row_ids.len(), |failure| failure.0)];
         let mut runner = self.runner.borrow_mut();
         for start in (0..row_ids.len()).step_by(MAX_BATCH_ROW_COUNT) {
             let range = start..row_ids.len().min(start + MAX_BATCH_ROW_COUNT);
@@ -60,15 +82,27 @@ impl<'a> RowScript<'a> {
                 |index, output| match output.map(|output| visit(start + index, output)) {
                     Ok(Ok(result)) => result,
                     Ok(Err(error)) => self.report_failure(row_ids[start + index], &error),
-                    Err(error) => self.report_failure(row_ids[start + index], error),
+                    Err(error) => {
+                        let row_id = row_ids[start + index];
+                        self.report_failure(row_id, error).inspect_err(|error| {
+                            self.last_failure.replace(Some(FailedRun {
+                                row_id,
+                                input: inputs.get(index).copied(),
+                                error: error.clone(),
+                            }));
+                        })
+                    }
                 },
             )?;
         }
-        Ok(())
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 
     /// Returns the result of each row if all are numbers. Otherwise [`Self::visit_results`] finds the cause.
     pub fn find_numbers(&self, row_ids: &[RowId], inputs: &[f64]) -> Option<Vec<f64>> {
+        if self.find_failure(row_ids, inputs).is_some() {
+            return None;
+        }
         let result = (self.runner.borrow_mut()).compute_numbers(&self.context, row_ids, inputs);
         result.unwrap_or_else(|error| {
             self.check_result(Err(error));
@@ -84,6 +118,9 @@ impl<'a> RowScript<'a> {
         inputs: &[f64],
         encode: impl FnMut(ScriptValue<'_>) -> Option<i64>,
     ) -> Option<Vec<i64>> {
+        if self.find_failure(row_ids, inputs).is_some() {
+            return None;
+        }
         let result =
             (self.runner.borrow_mut()).encode_results(&self.context, row_ids, inputs, encode);
         result.unwrap_or_else(|error| {
