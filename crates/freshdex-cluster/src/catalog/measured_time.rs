@@ -145,6 +145,20 @@ impl TimeMeter {
         &self.measured
     }
 
+    /// Returns the last timestamp before a jump of the cluster clock whose interval `stored` lacks.
+    ///
+    /// The correction of a wall clock moves the cluster clock with it, so no reading shows that jump. A restore would
+    /// apply the last stored comparison with the store's clock to the later timestamps. Without one, this returns `None`.
+    pub(crate) fn find_unstored_jump(&self, stored: &MeasuredTime) -> Option<Timestamp> {
+        let last = stored.0.last()?;
+        let stored_start = last.store_lead_micros.and(Some(last.start_micros))?;
+        let count = (self.measured.0).partition_point(|other| other.start_micros <= stored_start);
+        let mut pairs = self.measured.0[count.saturating_sub(1)..].windows(2);
+        let max_gap_micros = 2 * MAX_DIVERGENCE_MICROS as u64;
+        let pair = pairs.find(|pair| pair[1].start_micros > pair[0].end_micros + max_gap_micros)?;
+        Some(Timestamp::end_of_micros(pair[0].end_micros))
+    }
+
     pub(crate) fn get_current_interval(&self) -> Option<Interval> {
         self.measured.0.last().copied()
     }

@@ -628,9 +628,7 @@ impl Coordinator {
         let clock_limit = Timestamp::end_of_micros(durable.record.value.clock_limit_micros);
         // After a jump of the clock, an index with a history waits until the reading that converts it is durable.
         let retention = &durable.state.retention;
-        let history_limit = (retention.wall_clock)
-            .find_visibility_limit(self.host.runtime.get_wall_clock_micros())
-            .filter(|limit| *limit < clock_limit);
+        let history_limit = (self.find_history_limit()).filter(|limit| *limit < clock_limit);
         let health = self.health.get_summary();
         let mut input = ProgressInput {
             now: context.now,

@@ -78,6 +78,16 @@ impl Coordinator {
         }
     }
 
+    /// Returns the highest timestamp that the durable catalog converts to its time, if no later one is ever stored.
+    pub(in crate::coordinator) fn find_history_limit(&self) -> Option<Timestamp> {
+        let retention = &self.renewal.get_durable().state.retention;
+        let wall_micros = self.host.runtime.get_wall_clock_micros();
+        let limit = retention.wall_clock.find_visibility_limit(wall_micros)?;
+        let jump = (self.time_meter.as_ref())
+            .and_then(|meter| meter.find_unstored_jump(&retention.measured_time));
+        Some(jump.map_or(limit, |jump| jump.min(limit)))
+    }
+
     fn compare_store_clock(&self) {
         let Some(result) = self
             .time_meter

@@ -213,6 +213,30 @@ fn known_issue_step_backward_by_the_duration_of_a_stop_adds_later_writes() {
     check_restore_to_a_stop(-4);
 }
 
+/// The correction moves the cluster clock with the wall clock. No catalog is stored between it and an outage.
+#[test]
+fn outage_after_an_unstored_correction_has_the_acknowledged_writes() {
+    run_with_operator(4, async |_, operator| {
+        let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
+        operator.set_history_retention("1h").await?;
+        sleep(3 * SECOND).await;
+        let coordinator = find_coordinator(cluster)?;
+        coordinator.process.set_wall_clock_error(-600);
+        sleep(3 * SECOND).await;
+        fail_catalog_uploads(workload, 4 * SECOND);
+        coordinator.process.set_wall_clock_error(0);
+        _ = timeout(3 * SECOND, workload.send_write(&coordinator)).await;
+        cluster.kill_all_nodes();
+        sleep(6 * SECOND).await;
+        let restored_time = Instant::now() - 3 * SECOND;
+        set_wall_clock_error(cluster, 0, true).await?;
+        let receipts = (workload.read_receipts(&cluster.choose_gateway().await, 0)).await?;
+        let name = operator.restore_time(restored_time).await?;
+        operator.check_copy(&name).await?;
+        workload.check_with_receipts(&receipts)
+    });
+}
+
 /// Starts two more nodes and a history. Returns the machine of the coordinator, and a shard with its owner on another one.
 async fn prepare_isolation(operator: &Operator) -> Result<(usize, u32, NodeHandle)> {
     let cluster = &operator.workload.cluster;
