@@ -2,14 +2,24 @@
 
 import json
 import re
+import signal
 import time
 
-from cluster_harness import MANUAL_FLUSH, Cluster, ClusterTest, SetupError, check_loss_is_reported, get_release_binary
+from cluster_harness import (
+    MANUAL_FLUSH,
+    Cluster,
+    ClusterTest,
+    SetupError,
+    check_loss_is_reported,
+    get_release_binary,
+    require_result,
+)
 from servers import Json
 
 POOLING_INDEX_COUNT = 16
 # The time for a shard to store the outcome of its last write.
 SETTLE_SECONDS = 2
+SEAL_BYTES = 36
 
 
 def list_segments(cluster: Cluster) -> set[str]:
@@ -53,6 +63,40 @@ def check_caches_prove_a_lost_end(cluster: Cluster) -> None:
     cluster.store.remove_objects(list_segments(cluster) - earlier_paths)
     cluster.restart_nodes()
     check_loss_is_reported(cluster, set(range(11)))
+
+
+def write_into_drained_pool(cluster: Cluster) -> tuple[list[str], str, set[str]]:
+    """A resumed node acknowledges row 1 into a pool whose seals are lost. Then all nodes restart with the new binary.
+
+    Returns the written indexes, the pool's directory and its segments.
+    """
+    store, coordinator = cluster.store, cluster.get_coordinator()
+    paused_node = (coordinator + 1) % 3
+    cluster.processes[paused_node].send_signal(signal.SIGSTOP)
+    markers = require_result(lambda: store.list_objects(f"{cluster.directory}/pools/", "/drained"), "a drained pool")
+    sizes = store.list_objects(min(markers).removesuffix("drained"))
+    store.remove_objects(path for path, size in sizes.items() if size == SEAL_BYTES)
+    cluster.processes[paused_node].send_signal(signal.SIGCONT)
+
+    def list_owned_indexes() -> list[str]:
+        shards = cluster.fetch_json("GET", "/_freshdex/shards", node=coordinator)["shards"]
+        return [shard["index"] for shard in shards if shard["owner"] == f"node-{paused_node}"]
+
+    cluster.wait_until_green()
+    names = require_result(list_owned_indexes, "a shard of the resumed node")
+    time.sleep(SETTLE_SECONDS)
+    for name in names:
+        join_pool(cluster, name)
+    time.sleep(SETTLE_SECONDS)
+    for name in names:
+        cluster.write_rows(name, [1])
+    cluster.kill_nodes()
+    directory = min(markers).removesuffix("drained")
+    paths = {path for path in list_segments(cluster) if path.startswith(directory)}
+    if not paths:
+        raise SetupError(f"expected segments in {directory}, which the coordinator of release 0.3.0 deletes")
+    cluster.restart_nodes()
+    return names, directory, paths
 
 
 class PoolTestCase(ClusterTest):

@@ -1,7 +1,6 @@
 """Lost objects of the pools that release 0.3.0 has written. The binary under test runs after the first crash."""
 
 import os
-import signal
 import time
 
 from cluster_harness import (
@@ -21,46 +20,18 @@ from released_pools import (
     join_pool,
     list_segments,
     read_manifests,
+    write_into_drained_pool,
     write_single_rows,
 )
 
 load_tests = load_concurrent_tests
-
-SEAL_BYTES = 36
 
 
 class PoolTest(PoolTestCase):
     @repeat_test
     def test_write_into_a_drained_pool_is_kept_and_reported(self) -> None:
         cluster = self.start_release(node_count=3)
-        store, coordinator = cluster.store, cluster.get_coordinator()
-        paused_node = (coordinator + 1) % 3
-        cluster.processes[paused_node].send_signal(signal.SIGSTOP)
-        markers = require_result(
-            lambda: store.list_objects(f"{cluster.directory}/pools/", "/drained"), "a drained pool"
-        )
-        sizes = store.list_objects(min(markers).removesuffix("drained"))
-        store.remove_objects(path for path, size in sizes.items() if size == SEAL_BYTES)
-        cluster.processes[paused_node].send_signal(signal.SIGCONT)
-
-        def list_owned_indexes() -> list[str]:
-            shards = cluster.fetch_json("GET", "/_freshdex/shards", node=coordinator)["shards"]
-            return [shard["index"] for shard in shards if shard["owner"] == f"node-{paused_node}"]
-
-        cluster.wait_until_green()
-        names = require_result(list_owned_indexes, "a shard of the resumed node")
-        time.sleep(SETTLE_SECONDS)
-        for name in names:
-            join_pool(cluster, name)
-        time.sleep(SETTLE_SECONDS)
-        for name in names:
-            cluster.write_rows(name, [1])
-        cluster.kill_nodes()
-        directory = min(markers).removesuffix("drained")
-        paths = {path for path in list_segments(cluster) if path.startswith(directory)}
-        if not paths:
-            raise SetupError(f"expected segments in {directory}, which the coordinator of release 0.3.0 deletes")
-        cluster.restart_nodes()
+        names, directory, paths = write_into_drained_pool(cluster)
         for name in names:
             if cluster.read_row_ids(name) != {0, 1}:
                 cluster.wait_for_reason(rf"\[{name}\].*{directory.removeprefix(f'{cluster.directory}/')}")

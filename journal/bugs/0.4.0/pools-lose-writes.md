@@ -36,7 +36,7 @@ It was written after the code and before its tests ran, and has no running write
 
 ## What stays
 
-**A write into a drained pool is reported, not replayed.** A node of 0.3.0 acknowledges it, and a later owner may already have written after it.
+**A write into a drained pool is reported, not replayed.** A node of 0.3.0 acknowledges it, and a later owner may already have written after it. `test_write_into_a_drained_pool_is_replayed` is the expected failure.
 
 **The caches of 0.3.0 cannot prove that a pool has lost a part of a segment** (`pool-end-loss-ignores-caches`). A cache has three kinds of state: table files, which end at the last flush; the `.apply` marker, which is zero between batches;
 and the `.position` marker with the process, the epoch and the sequence. All writes to an open segment have one sequence. After one fragment and after twenty, the caches are therefore equal, and so is the store once it has lost nineteen.
