@@ -130,6 +130,7 @@ redraws the seeds, so 8 of them miss on about one commit in 14. The test now run
 
 The variant `child-patches` was meant to show [the lost patch of 0.3.0](bugs/0.4.0/child-patch-lost-with-copy-to.md) at cluster version 4, and passed there twice.
 Its first version requested each row's source, like the sales. It also encoded every operation with the newest semantics version, whatever the cluster's. With the cluster's version, 5 of 6 seeds fail at version 4.
+Six of about 550 further seeds then failed at version 5. The check had timed a patch from its start on the node, so one that a paused node began after its client's timeout counted as sequential.
 
 The variant `upgrade` starts at cluster version 3 or 4, and kills and upgrades the nodes between two rounds of faults. Its scripts have the cluster's semantics version, and its other writes the newest one.
 All nodes run the current code, so it tests the gates, and not the earlier releases.

@@ -110,9 +110,10 @@ impl ChildPatchWorkload {
         loop {
             sleep(random.draw_duration(1..300)).await;
             let (workload, is_patch) = (self.clone(), random.draw_bool(0.5));
+            let start_time = Instant::now();
             let send_request = move |node: Arc<Node>| async move {
                 let result = match is_patch {
-                    true => workload.patch_child(&node, child).await,
+                    true => workload.patch_child(&node, child, start_time).await,
                     false => workload.search_child(&node, child).await,
                 };
                 let is_expected = |error: &Error| {
@@ -132,8 +133,7 @@ impl ChildPatchWorkload {
         }
     }
 
-    async fn patch_child(&self, node: &Node, child: usize) -> Result<()> {
-        let start_time = Instant::now();
+    async fn patch_child(&self, node: &Node, child: usize, start_time: Instant) -> Result<()> {
         let index = node.find_cached_index(INDEX_NAME).await?;
         let stock = {
             let mut ledger = self.ledger.lock();
