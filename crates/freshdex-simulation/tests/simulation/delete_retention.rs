@@ -238,6 +238,21 @@ fn check_late_acknowledgement(
     pause_duration: Option<Duration>,
     needs_acknowledgement: bool,
 ) {
+    let pause_gateway = |gateway: &NodeHandle, duration| gateway.process.pause_process(duration);
+    check_late_acknowledgement_with(
+        retention,
+        pause_duration,
+        needs_acknowledgement,
+        pause_gateway,
+    );
+}
+
+fn check_late_acknowledgement_with(
+    retention: Duration,
+    pause_duration: Option<Duration>,
+    needs_acknowledgement: bool,
+    pause_gateway: fn(&NodeHandle, Duration),
+) {
     assert_seeds_pass(6, |seed| {
         run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, create_node_config(), 3);
@@ -255,7 +270,7 @@ fn check_late_acknowledgement(
             let delete = tokio::spawn(send_version(&gateway, OperationKind::Delete, 10));
             if let Some(duration) = pause_duration {
                 sleep(SECOND * 2 / 5).await;
-                gateway.process.pause_process(duration);
+                pause_gateway(&gateway, duration);
             }
             let is_acknowledged = delete.await?.is_some();
             ensure!(
@@ -293,4 +308,12 @@ fn late_acknowledgement_after_a_pause_starts_the_retention() {
 #[test]
 fn late_acknowledgement_is_withheld_after_a_pause_beyond_the_retention() {
     check_late_acknowledgement(6 * SECOND, Some(12 * SECOND), false);
+}
+
+#[test]
+#[should_panic(expected = "forgotten delete")]
+fn known_issue_pause_of_a_gateway_with_a_stopped_clock_uses_up_the_retention() {
+    let pause_gateway =
+        |gateway: &NodeHandle, duration| gateway.process.pause_with_stopped_clock(duration);
+    check_late_acknowledgement_with(6 * SECOND, Some(12 * SECOND), false, pause_gateway);
 }
