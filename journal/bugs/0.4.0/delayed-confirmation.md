@@ -9,4 +9,4 @@
 - **Rejected:** confirming the catalog before the prepare, which covers only this stall; a report of each acknowledgement to the owners, which no successor would get; a view in place of the owner's confirmation, because it says nothing about placements, and waits for the stalled record.
 - **Tests:** `test_delayed_deletes.py` and `late_acknowledgement_*`, with the seeded defects `delete-acknowledged-without-lease` and `replaced-owner-grants-delete-lease`; `delete_lasts_for_the_retention_after_its_last_lease`. The rule has no exhaustive model.
 - **Cost:** a write with deletes that takes over 0.5 s needs a call to each of their owners. It gets 504 after a pause or a failover that outlasts `gc_deletes`, or if an owner is unreachable for 10 s. Under continuous deletes, the steady clock loses a second per `gc_deletes`, or per minute if that is less.
-- **Remains:** the leases need cluster version 5. An owner restores the time of a paused gateway by holding its clock later, which its successor does not know. A gateway whose monotonic clock stops does not notice its pause.
+- **Remains:** the leases need cluster version 5. An owner restores the time of a paused gateway by holding its clock later, which its successor does not know. A gateway whose monotonic clock stops does not notice its pause, as `known_issue_pause_of_a_gateway_with_a_stopped_clock_uses_up_the_retention` shows. No check can prevent that, because such a pause can also begin after the last check, like a delay of the response in the network.
