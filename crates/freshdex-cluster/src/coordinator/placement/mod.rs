@@ -20,6 +20,7 @@ use freshdex_core::service::IndexId;
 use self::loads::Loads;
 use self::overlaps::Overlaps;
 use super::health::Severity;
+use crate::catalog::retention::Retention;
 use crate::catalog::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, ShardKey};
 use crate::timings::TIMINGS;
 
@@ -108,6 +109,7 @@ struct Planner<'a> {
     has_many_indexes: bool,
     /// Indexes that have never had an owner. No node knows their placement, so a move takes no time.
     new_index_ids: BTreeSet<IndexId>,
+    retention: &'a Retention,
     owner_loads: Loads,
     replica_loads: Loads,
     overlaps: Overlaps,
@@ -129,6 +131,7 @@ pub(super) fn update_placement(
         draining,
         indexes,
         coordinator,
+        retention,
         ..
     } = state;
     let (mut indexes, other_indexes): (Vec<_>, Vec<_>) =
@@ -152,6 +155,7 @@ pub(super) fn update_placement(
             .filter(is_new)
             .map(|index| index.index.id)
             .collect(),
+        retention,
         owner_loads: Loads::default(),
         replica_loads: Loads::default(),
         overlaps: Overlaps::default(),
@@ -524,10 +528,13 @@ impl Planner<'_> {
                     if condition.ineligible_successors.contains(&standby) {
                         return is_readier;
                     }
+                    // No standby opens a shard until an owner has restored it.
+                    let is_restoring = !placement.has_manifest
+                        && self.retention.find_restore(shape.index_id).is_some();
                     is_handover
                         || is_readier
                         || is_healthier
-                        || (condition.is_owner_blocked && is_open)
+                        || (condition.is_owner_blocked && (is_open || is_restoring))
                 })
             }
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
