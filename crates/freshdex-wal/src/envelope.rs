@@ -17,7 +17,8 @@ pub fn get_corrupt_object_count() -> u64 {
     CORRUPT_OBJECT_COUNT.load(Relaxed)
 }
 
-fn report_corrupt_object(path: &str, cause: impl Display) -> Error {
+/// Counts the object or file at `path` as corrupt, and returns its error.
+pub fn report_corrupt_object(path: &str, cause: impl Display) -> Error {
     CORRUPT_OBJECT_COUNT.fetch_add(1, Relaxed);
     Error::internal(format!("object {path} is corrupt: {cause}"))
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Runtime, Time};
 use freshdex_shard::FileReference;
+use freshdex_wal::envelope::report_corrupt_object;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -77,9 +78,7 @@ struct Chunk<'a> {
 }
 
 fn create_checksum_error(directory: &str) -> Error {
-    Error::internal(format!(
-        "file {directory} is corrupt: its checksum is wrong"
-    ))
+    report_corrupt_object(directory, "its checksum is wrong")
 }
 
 pub(super) struct Copier<'a> {
