@@ -259,7 +259,11 @@ impl Gateway {
     ) -> Result<Vec<Index>> {
         let repository = self.replicas.open_repository(location)?;
         let read = async move { repository.read_descriptor(snapshot_id).await };
-        let indexes = self.run_store_task(read).await?.indexes;
+        let descriptor = self.run_store_task(read).await?;
+        let required_version = ClusterVersion(descriptor.cluster_version);
+        (state.get_cluster_version())
+            .check_feature(required_version, "the restore of this snapshot")?;
+        let indexes = descriptor.indexes;
         let images = indexes.values().flat_map(|(_, images)| images);
         let max_timestamp = images
             .map(|image| image.timestamp)

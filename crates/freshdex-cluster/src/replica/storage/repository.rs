@@ -7,6 +7,7 @@
 //! it. A snapshot is completed only in an index that still names the files it reuses, so garbage is never named again.
 
 pub(crate) mod copier;
+mod descriptor;
 mod endpoints;
 pub(crate) mod layout;
 pub(super) mod timed_store;
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use freshdex_core::snapshot::{RepositoryLocation, SnapshotDescription};
-use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId};
+use freshdex_core::{Error, ErrorKind, Result, ShardId};
 use freshdex_runtime::Runtime;
 use freshdex_shard::FileReference;
 use freshdex_wal::Store;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use self::copier::{CONCURRENT_FILES, Copier, CopyProgress, RateLimit};
+pub(crate) use self::descriptor::Descriptor;
 use self::layout::{
     get_file_directory, get_file_key, get_snapshot_directory, list_owned_paths,
     list_snapshot_objects,
@@ -75,22 +77,6 @@ struct IndexEntry {
     writer_ids: Option<BTreeSet<u64>>,
 }
 
-/// The content of one snapshot.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Descriptor {
-    /// By name.
-    pub indexes: BTreeMap<String, (Arc<IndexDefinition>, Vec<ShardImage>)>,
-    /// By the key of each file, the snapshot below whose prefix it is.
-    writer_ids: BTreeMap<String, u64>,
-}
-
-impl Record for Descriptor {
-    const FORMAT: Format = Format {
-        magic: *b"FDXP",
-        version: 1,
-    };
-}
-
 type DescriptorRead = Shared<BoxFuture<'static, Result<Arc<Descriptor>>>>;
 
 /// What the copies of one node share.
@@ -130,6 +116,8 @@ pub(crate) struct ExternalRepository {
     cluster_store: TimedStore,
     runtime: Runtime,
     location: RepositoryLocation,
+    /// That of the state when the repository was opened.
+    cluster_version: u32,
     resources: Arc<CopyResources>,
 }
 
@@ -148,6 +136,7 @@ impl ReplicaHost {
             cluster_store: self.create_timed_store(&self.transfer_store.without_tracking()),
             runtime: self.runtime.clone(),
             location: location.clone(),
+            cluster_version: self.endpoint.state.load().cluster_version,
             resources: self.copy_resources.clone(),
         })
     }
@@ -338,7 +327,8 @@ impl ExternalRepository {
                 let to = format!("{directory}/{}", object.path);
                 let verify_content = |content: &_| object.verify_content(content);
                 (copier.copy_object(&object.path, &to, object.size_bytes, verify_content)).await?;
-                object.path = to;
+                let key = std::mem::replace(&mut object.path, to);
+                descriptor.writer_ids.insert(key, snapshot_id);
             }
         }
         let known_ids = &known_ids;
@@ -354,7 +344,9 @@ impl ExternalRepository {
             Ok::<_, Error>((file_key, snapshot_id))
         };
         let writers = stream::iter(files).map(store_file);
-        descriptor.writer_ids = (writers.buffer_unordered(CONCURRENT_FILES).try_collect()).await?;
+        let writer_ids: Vec<_> = (writers.buffer_unordered(CONCURRENT_FILES).try_collect()).await?;
+        descriptor.writer_ids.extend(writer_ids);
+        descriptor.cluster_version = self.cluster_version;
         Ok(descriptor)
     }
 
