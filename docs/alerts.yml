@@ -77,11 +77,12 @@ groups:
           action: Check CPU, merge lag, and whether freshdex_paged_file_bytes is above zero.
 
       - alert: FreshdexMergeLagHigh
-        expr: max by (index) (freshdex_shard_merge_lag_seconds) > 120
+        # Per shard, because the lag of a quiet shard rises to 5 minutes before each flush, and shards flush at different times.
+        expr: max by (index, shard) (freshdex_shard_merge_lag_seconds) > 120
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Merges of {{ $labels.index }} are {{ $value | humanizeDuration }} behind"
+          summary: "Merges of shard {{ $labels.shard }} of {{ $labels.index }} are {{ $value | humanizeDuration }} behind"
           action: Results stay fresh, but a growing backlog ends in 429. Resume merges or add nodes.
 
       - alert: FreshdexSlowNode

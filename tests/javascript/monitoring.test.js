@@ -58,6 +58,25 @@ test("promtool accepts the alert rules and the dashboard's queries", async (cont
   assert.match(output, new RegExp(`SUCCESS: ${rules.length} rules found`));
 });
 
+test("the merge lag alert fires for a backlog, and not for deferred flushes at different times", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "freshdex-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const createSeries = (index, shard, getLagSeconds) => ({
+    series: `freshdex_shard_merge_lag_seconds{index="${index}", shard="${shard}"}`,
+    values: Array.from({ length: 61 }, (_, step) => getLagSeconds(step * 15)).join(" "),
+  });
+  const quietSeries = [0, 1, 2].map((shard) => createSeries("quiet", shard, (time) => (time + shard * 100) % 300));
+  const expression = 'count by (index) (max_over_time(ALERTS{alertname="FreshdexMergeLagHigh", alertstate="firing"}[15m]))';
+  const ruleTest = {
+    interval: "15s",
+    input_series: [...quietSeries, createSeries("paused", 0, (time) => time)],
+    promql_expr_test: [{ expr: expression, eval_time: "15m", exp_samples: [{ labels: '{index="paused"}', value: 1 }] }],
+  };
+  const testPath = join(directory, "test.json");
+  await writeFile(testPath, JSON.stringify({ rule_files: [ALERTS_PATH], tests: [ruleTest] }));
+  assert.match(execFileSync("promtool", ["test", "rules", testPath], { encoding: "utf8" }), /SUCCESS/);
+});
+
 test("slow query and write timeout are logged with X-Opaque-Id", { timeout: TIMEOUT_MILLIS }, async (context) => {
   const log = new EventEmitter();
   const { url, store } = await startClusterWithIndex(context, {

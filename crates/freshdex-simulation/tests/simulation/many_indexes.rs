@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
@@ -216,6 +217,38 @@ fn quiet_shards_of_many_indexes_write_no_pool_and_flush_rarely() {
         ensure!(
             is_flushed_within(150, 6 * SECOND).await?,
             "a long log was not flushed"
+        );
+        Ok(())
+    });
+}
+
+/// `FreshdexMergeLagHigh` fires once a shard's lag has exceeded 120 s for 5 minutes.
+#[test]
+fn deferred_flushes_do_not_keep_the_merge_lag_of_a_shard_above_the_alert_threshold() {
+    let config = NodeConfig {
+        store_grace: create_node_config().store_grace,
+        ..NodeConfig::default()
+    };
+    run_directed_with_config(1, TOPOLOGY, &config, async |fixture| {
+        fixture.create_tenants(0..16, 1).await?;
+        let (mut high_duration, mut max_high_duration) = (Duration::ZERO, Duration::ZERO);
+        for _ in 0..100 {
+            ensure!(
+                fixture.workload.send_write(&fixture.owner).await,
+                "a write failed"
+            );
+            sleep(5 * SECOND).await;
+            let shards = fixture.workload.cluster.wait_until_green().await?.shards;
+            let name = &fixture.workload.index.definition.name;
+            let shard = shards.iter().find(|shard| shard.index == *name);
+            let tiers = &shard.context("the index has no shard")?.tiers;
+            high_duration =
+                (high_duration + 5 * SECOND) * u32::from(tiers.merge_lag_seconds > 120.0);
+            max_high_duration = max_high_duration.max(high_duration);
+        }
+        ensure!(
+            (60 * SECOND..=240 * SECOND).contains(&max_high_duration),
+            "the lag exceeded 120 s for {max_high_duration:?}"
         );
         Ok(())
     });
