@@ -23,6 +23,9 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// For one chunk of any size, while the owner's flushes are behind.
 const BACKLOG_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The sequential store requests of a takeover and the successor's flush. A shorter wait for an upload would not pay.
+const REPLACEMENT_REQUEST_COUNT: u32 = 25;
+
 /// For one chunk, while the standby has a backlog.
 const BACKLOG_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -40,6 +43,8 @@ pub(super) struct StallMonitor {
     slow_download_expiry_time: Time,
     pub disk_comparison: DiskComparison,
     last_store_fault_time: Time,
+    /// The last median of the WAL's PUTs during a backlog. A closed shard sends none.
+    wal_put_latency: Duration,
     /// Until then, an owner with a backlog stays stalled, although its slow upload has ended.
     slow_upload_expiry_time: Time,
 }
@@ -52,6 +57,9 @@ impl ReplicaHost {
         let is_still_slow = has_backlog
             && (now < monitor.slow_upload_expiry_time
                 || monitor.disk_comparison.poll_comparison(self, now));
+        if has_backlog && let Some(median) = self.control_store.get_put_latency().median {
+            monitor.wal_put_latency = median;
+        }
         let uploads = self.transfer_store.get_pending_writes();
         // The coordinator uploads state objects too, beside which nothing would collect a peer's probe.
         let oldest_upload = uploads.find_oldest_request();
@@ -67,7 +75,8 @@ impl ReplicaHost {
         // The next attempt of an upload that a fault of the whole store has swallowed can take several seconds to start.
         let is_urgent = has_backlog && upload.start_time > monitor.last_store_fault_time;
         let timeout = if is_urgent {
-            BACKLOG_UPLOAD_TIMEOUT
+            (monitor.wal_put_latency * REPLACEMENT_REQUEST_COUNT)
+                .clamp(BACKLOG_UPLOAD_TIMEOUT, UPLOAD_TIMEOUT)
         } else {
             upload.start_time = upload.due_time.max(monitor.last_store_fault_time);
             UPLOAD_TIMEOUT

@@ -102,8 +102,7 @@ fn equally_slow_final_flushes_replace_no_owner_and_make_no_node_unhealthy() {
 }
 
 #[test]
-#[should_panic(expected = "a write failed during the split")]
-fn known_issue_takeover_on_a_slow_store_takes_longer_than_the_final_flush() {
+fn owner_keeps_its_final_flush_if_a_takeover_on_a_slow_store_takes_longer() {
     run_with_unflushed_writes(create_voter_config(), async |seed, workload| {
         let (cluster, slow_machine) = (&workload.cluster, seed as usize % 3);
         cluster.store.add_rule(FAULT_DURATION, move |request| {
