@@ -1,4 +1,4 @@
-# A write gets 504 when a partitioned coordinator flushes its shard (open for the final flush of a split)
+# A write gets 504 when a partitioned coordinator flushes its shard
 
 **Found by** the ledger audit, in 5 of 6 attempts with `_flush`. The coordinator owned all shards of an index, was cut off from its peers, and flushed in the 0.5 s before it resigned.
 A write through another node got "shard 0 no longer remembers the outcome of the write". It was not applied, and nothing was lost. `dd3df4c` does the same.
@@ -25,4 +25,6 @@ Measuring the age of a batch by its timestamp failed too, because an election ca
 A closed parent now flushes at once (`lagging_standby_does_not_delay_the_final_flush_of_a_split`). A lagging standby is more common than a partition at that moment, and the 504 loses nothing.
 Delaying the closing while a standby lags was not built, because a split could then wait indefinitely.
 
-**What remains.** A coordinator that is cut off just as a split closes its shard can still cause the 504: `known_issue_coordinator_isolated_in_the_final_flush_of_a_split_fails_a_write`.
+**The final flush,** in 0.4.0. That left the 504 if the coordinator was cut off just as a split closed its shard. Pings tell the two faults apart: a standby that lags answers them. The final flush now waits 0.5 s for a standby,
+in which a broken path shows, and the full 3 s only if no standby is reachable. `coordinator_isolated_in_the_final_flush_of_a_split_fails_no_write` was the expected failure, and passes at all 48 points of the split.
+A lagging standby of the coordinator's shard now adds up to 0.5 s to the split's pause. A partition while that standby lags by more can still cause the 504, which needs two faults and was not tested.

@@ -485,18 +485,19 @@ impl Replica {
                     (owner.log_policy).observe_manifest(context, &engine.storage.get_manifest());
                     // A successor that lacks a flushed batch would have to load the whole table again.
                     let is_draining = context.state.draining.contains(&context.node_id);
+                    let is_closed = context.state.is_index_closed(key.index_id);
                     let flush_limit = match is_draining {
                         true => owner.stream.find_received_timestamp(),
-                        // All writes to the index wait for the final flush of a split.
-                        false if context.state.is_index_closed(key.index_id) => None,
-                        false => {
-                            (owner.stream).find_coordinator_flush_limit(context, &engine.history)
-                        }
+                        false => (owner.stream).find_coordinator_flush_limit(
+                            context,
+                            &engine.history,
+                            is_closed,
+                        ),
                     };
                     engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);
-                    let awaits_final_flush = context.state.is_index_closed(key.index_id)
-                        && !engine.storage.get_manifest().is_terminal;
+                    let awaits_final_flush =
+                        is_closed && !engine.storage.get_manifest().is_terminal;
                     let has_backlog = engine.has_flush_backlog() || awaits_final_flush;
                     let host = &self.events.host;
                     self.has_stalled_uploads = host.poll_uploads(context.now, has_backlog)

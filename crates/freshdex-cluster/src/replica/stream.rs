@@ -25,6 +25,7 @@ use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::catch_up_pressure::CatchUpPressure;
 use crate::metrics::Counter;
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
 /// The most bytes that a standby has been sent and has not applied.
 const WINDOW_BYTES: u64 = 32 << 20;
@@ -42,6 +43,9 @@ const RETURN_PERIOD: Duration = Duration::from_secs(30);
 
 /// Covers the failover of a coordinator. A slower standby holds no flush back.
 const MAX_COORDINATOR_FLUSH_DELAY: Duration = Duration::from_secs(3);
+
+/// All writes to the index wait for the final flush of a split, so that waits only until a partition would have shown.
+const MAX_FINAL_FLUSH_DELAY: Duration = TIMINGS.path_timeout.saturating_add(TIMINGS.ping_interval);
 
 /// The owner's side.
 #[derive(Default)]
@@ -154,6 +158,7 @@ impl StreamSender {
         &mut self,
         context: &Context,
         history: &History,
+        is_final_flush: bool,
     ) -> Option<Timestamp> {
         // The node learns of its successor before that has claimed the shard.
         if context.state.coordinator == context.node_id {
@@ -161,7 +166,12 @@ impl StreamSender {
         }
         let received_through =
             (self.find_received_timestamp()).filter(|_| context.now < self.flush_limit_end_time)?;
-        let min_record_time = context.now.saturating_sub(MAX_COORDINATOR_FLUSH_DELAY);
+        let is_reachable = |node_id: &NodeId| !context.paths.is_broken(context.now, *node_id);
+        let max_delay = match is_final_flush && self.subscribers.keys().any(is_reachable) {
+            true => MAX_FINAL_FLUSH_DELAY,
+            false => MAX_COORDINATOR_FLUSH_DELAY,
+        };
+        let min_record_time = context.now.saturating_sub(max_delay);
         let unreceived = history.find_first_timestamp(received_through, min_record_time)?;
         Some(unreceived.to_previous())
     }

@@ -261,8 +261,7 @@ fn lagging_standby_does_not_delay_the_final_flush_of_a_split() {
 
 /// Each seed starts the partition at another point of the split.
 #[test]
-#[should_panic(expected = "known issue: a write through the majority failed")]
-fn known_issue_coordinator_isolated_in_the_final_flush_of_a_split_fails_a_write() {
+fn coordinator_isolated_in_the_final_flush_of_a_split_fails_no_write() {
     run_with_owning_coordinator(48, async |seed, workload, owner| {
         let gateway = find_other_node(workload);
         let partition = async {
@@ -274,7 +273,7 @@ fn known_issue_coordinator_isolated_in_the_final_flush_of_a_split_fails_a_write(
         for call in workload.history.lock().summarize_writes() {
             ensure!(
                 call.is_success,
-                "known issue: a write through the majority failed: {call:?}"
+                "a write through the majority failed: {call:?}"
             );
         }
         Ok(())
