@@ -10,3 +10,5 @@ The [confirmation through the coordinator](new-upgrade-gateway-without-store.md)
 **Attempts.** None was made.
 
 **Test.** `known_issue_coordinators_drain_with_a_slow_lease_key_delays_searches_during_an_upgrade` shows a delay of 3.5 s at cluster version 2. The repeated elections need the old binary, and have no test.
+
+The same schedule also failed without an upgrade: [the fix, and what remains](0.4.0/drained-coordinator-wins-on-slow-store.md).

@@ -12,6 +12,10 @@ use crate::timings::TIMINGS;
 /// A node leaves a vacant lease to each more suitable kind of node for this long, and to all others after it resigns.
 pub(super) const CANDIDACY_DELAY: Duration = TIMINGS.candidacy_delay;
 
+/// On a slow store it leaves it for this many reads of the record: one that is outdated, the claim that therefore fails
+/// and its read-back, and another.
+const CANDIDACY_READ_COUNT: u32 = 4;
+
 /// Among more nodes, only the voters and a few others take part in an election at any time. Otherwise each delay of a
 /// coordinator would cause connections and pings in the square of the nodes, which delay it further.
 pub(super) const MAX_CONTENDER_COUNT: usize = 16;
@@ -79,15 +83,14 @@ pub(super) fn get_candidacy_delay(
     context: &Context,
     state: &ClusterState,
     is_draining: bool,
+    read_duration: Duration,
 ) -> Duration {
     let mut competitors = state.members.keys().filter(|node_id| {
         ![context.node_id, state.coordinator].contains(node_id) && !state.draining.contains(node_id)
     });
     let is_healthy = |node_id: &NodeId| !context.unhealthy_nodes.contains(node_id);
-    let rank = if is_draining {
-        1 + u32::from(competitors.next().is_some())
-    } else {
-        u32::from(!is_healthy(&context.node_id) && competitors.any(is_healthy))
-    };
-    CANDIDACY_DELAY * rank
+    let has_competitor = competitors
+        .any(|node_id| is_draining || (!is_healthy(&context.node_id) && is_healthy(node_id)));
+    let yield_delay = CANDIDACY_DELAY.max(read_duration * CANDIDACY_READ_COUNT);
+    CANDIDACY_DELAY * u32::from(is_draining) + yield_delay * u32::from(has_competitor)
 }

@@ -90,6 +90,9 @@ pub(crate) struct Candidate {
     suspicion_time: Time,
     candidacy_time: Time,
     next_read_time: Time,
+    read_start_time: Time,
+    /// Of the last completed read of the record.
+    read_duration: Duration,
     next_ping_time: Time,
     next_probe_time: Time,
 }
@@ -122,6 +125,8 @@ impl Candidate {
             suspicion_time: Time::ZERO,
             candidacy_time: Time::ZERO,
             next_read_time: Time::ZERO,
+            read_start_time: Time::ZERO,
+            read_duration: Duration::ZERO,
             next_ping_time: Time::ZERO,
             next_probe_time: Time::ZERO,
             host,
@@ -274,6 +279,7 @@ impl Candidate {
             return Ok(());
         }
         if let Some(result) = StoreTask::take_result(&mut self.read) {
+            self.read_duration = context.get_elapsed(self.read_start_time);
             return self.finish_read(context, result);
         }
         let is_suspected = context.now >= self.suspicion_time;
@@ -339,6 +345,7 @@ impl Candidate {
 
     fn poll_read(&mut self, context: &Context, interval: Duration) {
         if self.read.is_none() && self.claim.is_none() && context.now >= self.next_read_time {
+            self.read_start_time = context.now;
             self.next_read_time = context.now + interval;
             let known = context.state.clone();
             let versions = context.config.get_supported_versions();
@@ -494,7 +501,7 @@ impl Candidate {
                 return;
             }
             if context.get_elapsed(self.suspicion_time)
-                < get_candidacy_delay(context, state, is_draining)
+                < get_candidacy_delay(context, state, is_draining, self.read_duration)
             {
                 return;
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::{sleep, timeout};
 
@@ -90,6 +91,43 @@ fn known_issue_drain_timeout_stops_searches_beside_a_node_with_slow_puts() {
     });
 }
 
+fn delay_lease_requests(fixture: &Fixture) {
+    (fixture.workload.cluster.store).add_rule(FAULT_DURATION, |request| {
+        let delay_millis = if request.method == Method::Put {
+            600
+        } else {
+            1300
+        };
+        (request.object_kind == ObjectKind::Lease)
+            .then_some(StoreFault::DelayReply(Duration::from_millis(delay_millis)))
+    });
+}
+
+#[test]
+fn drained_coordinator_yields_to_nodes_that_read_the_lease_slowly() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 3,
+        standby_count: 1,
+    };
+    run_directed(8, topology, async |fixture| {
+        sleep(10 * SECOND).await;
+        delay_lease_requests(fixture);
+        sleep(5 * SECOND).await;
+        let draining = fixture.find_coordinator().process.machine;
+        let cluster = &fixture.workload.cluster;
+        let result = timeout(15 * SECOND, cluster.drain_node(draining)).await;
+        sleep(5 * SECOND).await;
+        let has_successor = (cluster.list_gateways().iter()).any(NodeHandle::is_coordinator);
+        ensure!(
+            result.is_ok() && has_successor,
+            "the drain ended with {result:?}, and has_successor is {has_successor}"
+        );
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
+
 #[test]
 #[should_panic(expected = "during the coordinator's drain")]
 fn known_issue_coordinators_drain_with_a_slow_lease_key_delays_searches() {
@@ -100,15 +138,7 @@ fn known_issue_coordinators_drain_with_a_slow_lease_key_delays_searches() {
     };
     run_directed(8, topology, async |fixture| {
         sleep(10 * SECOND).await;
-        (fixture.workload.cluster.store).add_rule(FAULT_DURATION, |request| {
-            let delay_millis = if request.method == Method::Put {
-                600
-            } else {
-                1300
-            };
-            (request.object_kind == ObjectKind::Lease)
-                .then_some(StoreFault::DelayReply(Duration::from_millis(delay_millis)))
-        });
+        delay_lease_requests(fixture);
         let draining = fixture.find_coordinator().process.machine;
         let gateway = fixture
             .workload
