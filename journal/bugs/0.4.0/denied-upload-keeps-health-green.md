@@ -8,6 +8,6 @@
 
 The first fix missed the commit that follows: a denied PUT of the manifest, a checkpoint or a restore point hung `_flush` in the same way. A commit blocks all other jobs, whichever one started it, so it is a job type of its own, which every goal needs.
 
-**Not covered.** Other errors of the store count as an outage, in which a job waits.
+**Other errors** of the store were [covered later](stuck-flush-keeps-health-green.md).
 
 **Tests.** `FailingJobTest` in `tests/known_issues/test_open_rebuilds_and_disks.py`, and `tests/known_issues/test_denied_commit.py`.

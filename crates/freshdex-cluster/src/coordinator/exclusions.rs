@@ -17,8 +17,9 @@ use super::progress::ShardProgress;
 use super::store_task::StoreTask;
 use super::takeover_probe::spawn_takeover_probes;
 use crate::catalog::{NodeId, Placement, ShardKey};
+use crate::replica::ReplicaState;
+use crate::replica::storage::DISK_SHORTAGE_LABEL;
 use crate::replica::store_comparison::OUTLIER_FACTOR;
-use crate::replica::{BLOCKED_MAINTENANCE_PREFIX, ReplicaState};
 use crate::rpc::Context;
 
 /// The second blocked owner in a row keeps the shard for this long, the third for three times as long, and so on.
@@ -279,12 +280,11 @@ impl Coordinator {
             })
     }
 
-    /// Returns whether the owner's maintenance is blocked, and no node has much more cache space than the owner.
+    /// Returns whether the owner lacks disk space, and no node has much more cache space than the owner.
     fn is_disk_shortage_shared(&self, shard: &ShardProgress, placement: &Placement) -> bool {
         const MIN_GAIN_BYTES: u64 = 16 << 20;
         let get_free_bytes = |node_id| self.membership.get_free_cache_bytes(node_id);
-        (shard.warning.as_ref())
-            .is_some_and(|warning| warning.starts_with(BLOCKED_MAINTENANCE_PREFIX))
+        (shard.warning.as_ref()).is_some_and(|warning| warning.contains(DISK_SHORTAGE_LABEL))
             && placement.owner.is_some_and(|owner| {
                 let min_bytes = get_free_bytes(owner)
                     .saturating_mul(2)

@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::Gateway;
+use super::snapshot_jobs::BLOCKED_FLUSH_RETRY_DELAY;
 use crate::catalog::retention::{RestoreSource, Window};
 use crate::catalog::timeline::{AmbiguousTime, Timeline};
 use crate::catalog::{ClusterState, ShardKey};
@@ -126,6 +127,7 @@ impl Gateway {
             return Err(Error::invalid_request(message));
         }
         let start_time = self.runtime.get_time();
+        let (mut cause, mut next_flush_time) = (String::new(), start_time);
         loop {
             let state = self.load_retention_state().await?;
             let (index_id, timestamp) = find_source(&state, index_name, time_millis)?;
@@ -159,15 +161,24 @@ impl Gateway {
             if self.runtime.get_elapsed(start_time) >= FLUSH_TIMEOUT {
                 return Err(Error::unavailable(format!(
                     "a shard of index [{index_name}] cannot flush its writes up to {}; repair it, or choose an \
-                     earlier time",
+                     earlier time{cause}",
                     format_date(time_millis)
                 )));
             }
-            let is_flushed = match index.filter(|_| !state.is_index_closed(index_id)) {
-                Some(index) => (self.maintain_shards(index, MaintenanceGoal::Flush).await)
-                    .is_ok_and(|flushed_timestamp| flushed_timestamp >= timestamp),
-                None => false,
-            };
+            let mut is_flushed = false;
+            if let Some(index) = index.filter(|_| !state.is_index_closed(index_id))
+                && self.runtime.get_time() >= next_flush_time
+            {
+                match self.maintain_shards(index, MaintenanceGoal::Flush).await {
+                    Ok(flushed_timestamp) => is_flushed = flushed_timestamp >= timestamp,
+                    Err(error) => {
+                        cause = format!(": {}", error.message);
+                        if error.kind == ErrorKind::Overloaded {
+                            next_flush_time = self.runtime.get_time() + BLOCKED_FLUSH_RETRY_DELAY;
+                        }
+                    }
+                }
+            }
             if !is_flushed {
                 (self.extend_histories(&state, index_id, &manifests, timestamp)).await;
                 self.runtime.sleep(RETRY_DELAY).await;

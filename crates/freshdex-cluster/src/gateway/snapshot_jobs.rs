@@ -25,6 +25,8 @@ use crate::replica::storage::restore::ShardImage;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Each attempt logs a freeze, whose memtables stay while a shard cannot flush, and slow down its reads and writes.
+pub(super) const BLOCKED_FLUSH_RETRY_DELAY: Duration = Duration::from_secs(5);
 const CONCURRENT_INDEXES: usize = 16;
 const CONCURRENT_SHARDS: usize = 8;
 /// A snapshot or a deletion fails once its attempts have made no progress for this long, for example because a shard is red.
@@ -96,6 +98,8 @@ impl Gateway {
                 true => 0,
                 false => failure_count + 1,
             };
+            let is_overloaded =
+                (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::Overloaded);
             match result {
                 Ok(()) => success_time = self.runtime.get_time(),
                 Err(error) => {
@@ -111,6 +115,9 @@ impl Gateway {
                 }
             }
             let delay = match job {
+                Job::PinSnapshot(_) if is_overloaded => {
+                    (RETRY_DELAY * failure_count.max(1)).min(BLOCKED_FLUSH_RETRY_DELAY)
+                }
                 Job::PinSnapshot(_) => POLL_INTERVAL / 2,
                 _ => RETRY_DELAY,
             };

@@ -16,6 +16,8 @@ use crate::rpc::{Request, RequestKind};
 
 /// Exceeds the time in which a shard leaves a node with a failed disk.
 const JOB_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request outlasts a shorter outage of the store.
+const JOB_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What is to hold for all writes up to a timestamp.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub(crate) enum MaintenanceGoal {
     History,
 }
 
-/// To the owner: pursues `goal`, and replies whether it is reached. Fails if a job that it needs keeps failing.
+/// To the owner: pursues `goal`, and replies whether it is reached. Fails if a job that it needs keeps failing or is stalled.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MaintenanceRequest {
     pub key: ShardKey,
@@ -71,19 +73,21 @@ impl Request for MaintenanceRequest {
             is_reached &= table.get_purged_timestamp() >= through;
         }
         let is_required = |job_type: JobType| match job_type {
-            JobType::Flush | JobType::ManifestCommit => true,
+            JobType::Flush | JobType::ManifestCommit | JobType::ManifestAdoption => true,
             JobType::Merge => matches!(goal, MaintenanceGoal::Merge | MaintenanceGoal::Purge),
             JobType::Purge | JobType::InheritedRewrite => goal == MaintenanceGoal::Purge,
             JobType::SpaceReclamation => false,
         };
-        let failure = (signals.job_failures.list_failures(JOB_FAILURE_TIMEOUT))
+        let failure = (signals.job_failures)
+            .list_blocked_jobs(JOB_FAILURE_TIMEOUT, JOB_STALL_TIMEOUT)
+            .into_iter()
             .find(|(job_type, _)| !is_reached && is_required(*job_type));
         let Some((job_type, description)) = failure else {
             return Ok(is_reached);
         };
         // Other requests set their goals again, and the next one starts with a new attempt.
         (signals.merge_through, signals.purge_through) = (Timestamp::ZERO, Timestamp::ZERO);
-        if !matches!(job_type, JobType::Flush | JobType::ManifestCommit) {
+        if !job_type.blocks_flushes() {
             signals.job_failures.remove_failure(job_type);
         }
         Err(Error::overloaded(format!(

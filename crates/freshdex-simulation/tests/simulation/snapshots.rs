@@ -1,5 +1,6 @@
 //! Snapshots, clones and restores, and the objects that they keep in the store.
 
+mod blocked_flushes;
 mod histories;
 mod history_start;
 mod jobs;

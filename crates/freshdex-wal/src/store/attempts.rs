@@ -119,9 +119,10 @@ impl Store {
         schedule: AttemptSchedule,
         start_attempt: impl Fn() -> F,
     ) -> T {
+        let descriptor = RequestDescriptor::new(operation, path, schedule.size_bytes);
+        let _job_guard = self.track_job_request(&descriptor);
         let _permit = self.limits.acquire_permit(self.class, path).await;
         let transfer_time = schedule.hedge_delay * u32::from(schedule.size_bytes > 0);
-        let descriptor = RequestDescriptor::new(operation, path, schedule.size_bytes);
         let now = self.runtime.get_time();
         let _guard = self
             .pending_reads
@@ -236,6 +237,9 @@ impl Store {
             ) = error
         {
             observer(error.to_string());
+        }
+        if let Some(tracker) = &self.job_requests {
+            tracker.record_failure(path, self.runtime.get_time(), error.to_string());
         }
         self.counters.failed_requests.fetch_add(1, Relaxed);
         let last_warning_time =

@@ -11,6 +11,7 @@ mod key_pacer;
 mod limits;
 mod pending;
 mod put_latency;
+mod stalls;
 mod tracking;
 
 use std::collections::BTreeSet;
@@ -119,6 +120,7 @@ pub struct Store {
     put_tracker: Arc<PutTracker>,
     pending_reads: Arc<RequestTracker>,
     pending_writes: Arc<RequestTracker>,
+    job_requests: Option<Arc<RequestTracker>>,
     hedge_budget: Arc<HedgeBudget>,
     limits: Arc<RequestLimits>,
     pub(crate) shared_objects: Arc<SharedObjectCache>,
@@ -145,6 +147,7 @@ impl Store {
             put_tracker: Arc::default(),
             pending_reads: Arc::default(),
             pending_writes: Arc::default(),
+            job_requests: None,
             hedge_budget: Arc::new(HedgeBudget::new()),
             limits: Arc::new(RequestLimits::new()),
             shared_objects: Arc::default(),
@@ -439,13 +442,14 @@ impl Store {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
+        let descriptor = RequestDescriptor::new(StoreOperation::Put, path, size_bytes);
+        let _job_guard = self.track_job_request(&descriptor);
         let _permit = self.limits.acquire_permit(self.class, path).await;
         let start_time = self.runtime.get_time();
         self.hedge_budget.record_request(size_bytes);
         let schedule = self.get_schedule(size_bytes);
         let due_time = self.get_put_due_time(size_bytes);
         let pending = self.put_tracker.start_put(due_time);
-        let descriptor = RequestDescriptor::new(StoreOperation::Put, path, size_bytes);
         let _guard = self
             .pending_writes
             .track_request(descriptor, start_time, due_time);

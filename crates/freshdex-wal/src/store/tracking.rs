@@ -1,6 +1,7 @@
 //! The unanswered requests of a store client, in a form that another node can repeat.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshdex_runtime::Time;
 use parking_lot::Mutex;
@@ -40,6 +41,22 @@ pub struct TrackedRequest {
     pub start_time: Time,
     /// `start_time` plus the duration that the size explains.
     pub due_time: Time,
+    pub(super) failure: Option<RequestFailure>,
+}
+
+/// The failed attempts of one request.
+#[derive(Clone, Debug)]
+pub(super) struct RequestFailure {
+    first_time: Time,
+    last_time: Time,
+    /// Of the last attempt.
+    pub message: String,
+}
+
+impl RequestFailure {
+    pub(super) fn get_duration(&self) -> Duration {
+        self.last_time.saturating_sub(self.first_time)
+    }
 }
 
 #[derive(Default)]
@@ -72,13 +89,36 @@ impl RequestTracker {
             descriptor,
             start_time,
             due_time,
+            failure: None,
         };
         state.requests.insert(id, request);
         RequestGuard { tracker: self, id }
     }
 
+    pub(super) fn record_failure(&self, path: &str, now: Time, message: String) {
+        let mut state = self.0.lock();
+        let mut requests = state.requests.values_mut();
+        if let Some(request) = requests.find(|request| request.descriptor.path == path) {
+            request.failure = Some(RequestFailure {
+                first_time: (request.failure.as_ref()).map_or(now, |failure| failure.first_time),
+                last_time: now,
+                message,
+            });
+        }
+    }
+
+    /// Returns the oldest request that satisfies `predicate`.
+    pub(super) fn find_request(
+        &self,
+        predicate: impl Fn(&TrackedRequest) -> bool,
+    ) -> Option<TrackedRequest> {
+        let state = self.0.lock();
+        let mut requests = state.requests.values();
+        requests.find(|request| predicate(request)).cloned()
+    }
+
     pub fn find_oldest_request(&self) -> Option<TrackedRequest> {
-        self.0.lock().requests.values().next().cloned()
+        self.find_request(|_| true)
     }
 
     pub fn count_requests(&self) -> usize {

@@ -249,13 +249,10 @@ impl ShardFiles {
         }
     }
 
-    /// Returns a copy that passes the error of each denied store request to `observer`.
-    pub(super) fn with_denial_observer(
-        &self,
-        observer: impl Fn(String) + Send + Sync + 'static,
-    ) -> Self {
+    /// Returns a copy that sends its requests through `store`.
+    pub(super) fn with_store(&self, store: Store) -> Self {
         Self {
-            store: self.store.with_denial_observer(observer),
+            store,
             ..self.clone()
         }
     }

@@ -60,7 +60,8 @@ impl ReplicaStorage {
             .read_manifest(&host.transfer_store, self.key)
             .await?;
         let limit = TransferLimit::for_recovery(&host.transfer_throttle);
-        self.adopt_manifest(events, manifest, limit).await
+        self.adopt_manifest(events, manifest, &self.files, limit)
+            .await
     }
 
     async fn adopt_newest(
@@ -69,7 +70,9 @@ impl ReplicaStorage {
         manifest: Manifest,
     ) -> Result<()> {
         let limit = TransferLimit::for_background(&events.host.transfer_throttle);
-        let result = self.adopt_manifest(events, manifest.clone(), limit).await;
+        let result = self
+            .adopt_manifest(events, manifest.clone(), &self.files, limit)
+            .await;
         if let Err(error) = &result
             && error.kind == ErrorKind::Unavailable
             && self.lacks_only_replaced_files(&manifest).await?

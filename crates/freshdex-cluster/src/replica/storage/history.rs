@@ -153,6 +153,7 @@ impl ReplicaStorage {
     pub(super) async fn upload_history(
         &self,
         host: &ReplicaHost,
+        store: &Store,
         mut start: Timestamp,
         end: Timestamp,
         limit: &TransferLimit,
@@ -177,9 +178,7 @@ impl ReplicaStorage {
         let upload_object = |(path, batches): (String, Vec<_>)| async move {
             let encode = move || encode_batches(&batches);
             let content = host.runtime.run_job(Pool::UrgentFlush, encode).await;
-            let store = host
-                .transfer_store
-                .with_pacing_rate(limit.get_pacing_rate());
+            let store = store.with_pacing_rate(limit.get_pacing_rate());
             let size_bytes = content.len();
             (limit.run_transfer(
                 Direction::Upload,

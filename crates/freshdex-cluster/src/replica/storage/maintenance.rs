@@ -13,7 +13,7 @@ use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::{Pool, Time, contain_panic};
 use freshdex_shard::{Job, MergeGoal, OutputLimit, TableEdit};
-use freshdex_wal::{Epoch, Versioned};
+use freshdex_wal::{Epoch, Store, Versioned};
 use parking_lot::Mutex;
 
 use self::commit_group::CommitGroup;
@@ -53,11 +53,15 @@ pub(crate) async fn maintain_storage(
     storage.signals.lock().flush_meter = Default::default();
     storage.signals.lock().job_failures = Default::default();
     storage.signals.lock().disk_shortage = None;
-    let adopt_claimed = || {
+    let files = (storage.files).with_store(storage.get_job_store(host, JobType::ManifestAdoption));
+    let record_failure = storage.create_failure_observer(host, JobType::ManifestAdoption);
+    let adopt_claimed = || async {
         let limit = TransferLimit::for_background(&host.transfer_throttle);
-        storage.adopt_manifest(&events, claimed.value.clone(), limit)
+        let adoption = storage.adopt_manifest(&events, claimed.value.clone(), &files, limit);
+        (adoption.await).inspect_err(|error| record_failure(error.message.clone()))
     };
     events.retry_operation(adopt_claimed).await;
+    (storage.signals.lock().job_failures).remove_failure(JobType::ManifestAdoption);
     storage.signals.lock().disk_shortage = None;
     let epoch_ends = claimed.value.epoch_ends.clone();
     let maintainer = Maintainer {
@@ -431,8 +435,8 @@ impl Maintainer<'_> {
             .await?;
         let files = edit.list_new_files();
         let limit = &self.upload_limits[kind as usize];
-        let observer = self.create_denial_observer(job_type);
-        let uploader = self.storage.files.with_denial_observer(observer);
+        let store = self.storage.get_job_store(self.host, job_type);
+        let uploader = self.storage.files.with_store(store);
         if kind == JobKind::Flush {
             uploader.upload_files(files, limit).await?;
             (self.storage.signals.lock().flush_meter).finish_flush(self.host.runtime.get_time());
@@ -449,18 +453,6 @@ impl Maintainer<'_> {
             .await;
         }
         Ok(edit)
-    }
-
-    /// Returns a function that records a denied store request as a failure of `job_type`.
-    fn create_denial_observer(&self, job_type: JobType) -> impl Fn(String) + Send + Sync + use<> {
-        let (storage, runtime) = (self.storage.clone(), self.host.runtime.clone());
-        move |message| {
-            let (job_failures, now) =
-                (&mut storage.signals.lock().job_failures, runtime.get_time());
-            job_failures.record_failure(job_type, now, Error::unavailable(message));
-            // The request retries by itself, so the job is still running.
-            job_failures.record_start(job_type);
-        }
     }
 
     /// Files without any segment prove the loss of a log, so the child of a split logs a batch before it uploads one.
@@ -574,8 +566,7 @@ impl Maintainer<'_> {
     ) -> Result<(), ReplicaEvent> {
         let (host, storage) = (self.host, self.storage);
         let retention = self.get_retention(&committed.value);
-        let observer = self.create_denial_observer(JobType::ManifestCommit);
-        let store = host.transfer_store.with_denial_observer(observer);
+        let store = storage.get_job_store(host, JobType::ManifestCommit);
         (self.checkpoint_writer.lock().await)
             .prepare_checkpoints(&store, storage.key, retention, &committed.value, &mut value)
             .await;
@@ -587,7 +578,7 @@ impl Maintainer<'_> {
             Err(_) => storage.manifest_object.clone(),
         };
         // A missing or corrupt manifest needs an operator, so the requests that wait for this commit must end.
-        let record_failure = self.create_denial_observer(JobType::ManifestCommit);
+        let record_failure = storage.create_failure_observer(host, JobType::ManifestCommit);
         let replace_manifest = || async {
             let result = manifest_object.replace_manifest(committed, &value).await;
             result.inspect_err(|error| record_failure(error.message.clone()))
@@ -688,6 +679,28 @@ fn run_verified_job(job: Job) -> Result<TableEdit, JobError> {
 }
 
 impl ReplicaStorage {
+    /// Returns a function that records an error of a step, which the running job of `job_type` then repeats.
+    fn create_failure_observer(
+        self: &Arc<Self>,
+        host: &ReplicaHost,
+        job_type: JobType,
+    ) -> impl Fn(String) + Send + Sync + use<> {
+        let (storage, runtime) = (self.clone(), host.runtime.clone());
+        move |message| {
+            let (job_failures, now) =
+                (&mut storage.signals.lock().job_failures, runtime.get_time());
+            job_failures.record_failure(job_type, now, Error::unavailable(message));
+            job_failures.record_start(job_type);
+        }
+    }
+
+    /// Returns the store for a job of `job_type`, which reports the job's denied and stalled requests.
+    fn get_job_store(self: &Arc<Self>, host: &ReplicaHost, job_type: JobType) -> Store {
+        let store =
+            (self.signals.lock().job_failures).get_job_store(job_type, &host.transfer_store);
+        store.with_denial_observer(self.create_failure_observer(host, job_type))
+    }
+
     /// Makes the owner log a freeze, unless one has followed `timestamp`.
     pub(crate) fn request_freeze(&self, timestamp: Timestamp) {
         let mut signals = self.signals.lock();

@@ -62,6 +62,9 @@ use crate::catalog::ShardKey;
 use crate::commit::CommittedBatch;
 use crate::flow::throttle::TransferLimit;
 
+/// Starts the description of a lack of disk space in an owner's warning.
+pub(crate) const DISK_SHORTAGE_LABEL: &str = "full cache: ";
+
 pub(crate) struct ReplicaStorage {
     pub shard: Arc<Shard>,
     pub signals: Mutex<Signals>,
@@ -278,13 +281,16 @@ impl ReplicaStorage {
         self.signals.lock().announced_revision > self.get_manifest().revision
     }
 
-    /// Returns why the owner refuses writes for lack of disk space, and which of its jobs keep failing.
+    /// Returns why the owner refuses writes for lack of disk space, and which of its jobs keep failing or are stalled.
     pub(crate) fn describe_blocked_maintenance(&self) -> Option<String> {
         const MIN_FAILURE_DURATION: Duration = Duration::from_secs(3);
+        const STALL_TIMEOUT: Duration = Duration::from_secs(10);
         let signals = self.signals.lock();
-        let shortage = (signals.disk_shortage.iter()).map(|shortage| shortage.description.clone());
-        let failures = signals.job_failures.list_failures(MIN_FAILURE_DURATION);
-        (shortage.chain(failures.map(|(_, description)| description)))
+        let shortage = (signals.disk_shortage.iter())
+            .map(|shortage| format!("{DISK_SHORTAGE_LABEL}{}", shortage.description));
+        let failures =
+            (signals.job_failures).list_blocked_jobs(MIN_FAILURE_DURATION, STALL_TIMEOUT);
+        (shortage.chain(failures.into_values()))
             .reduce(|first, second| format!("{first}; {second}"))
     }
 
@@ -305,6 +311,7 @@ impl ReplicaStorage {
         self: &Arc<Self>,
         events: &EventSender,
         manifest: Manifest,
+        files: &ShardFiles,
         limit: TransferLimit,
     ) -> Result<()> {
         let host = &events.host;
@@ -320,7 +327,7 @@ impl ReplicaStorage {
             !installed.table.list_files().any(|known| known == *file)
         };
         let new_files = Vec::from_iter(manifest.table.list_files().filter(is_new).cloned());
-        let reservation = (self.files).reserve_download(host, &new_files, FILE_RELEASE_TIMEOUT);
+        let reservation = files.reserve_download(host, &new_files, FILE_RELEASE_TIMEOUT);
         let files = reservation.await.inspect_err(|error| {
             // A standby that does not fit at all gives up its files, and is replaced. An owner keeps answering reads.
             if host.endpoint.state.load().find_owner(self.key) != Some(host.endpoint.member.id) {

@@ -148,7 +148,7 @@ impl ReplicaStorage {
                 None => store_point(committed).await,
             };
             let limit = TransferLimit::for_background(&host.transfer_throttle);
-            self.upload_history(host, start, end, &limit).await;
+            self.upload_history(host, store, start, end, &limit).await;
             // A point within an extended history would take the place of the last one.
             // The collector of a retired index may have deleted the files of a late flush's table.
             let may_add_point = end == flushed_end && end > last.history_end && !is_final;

@@ -208,7 +208,9 @@ impl Maintainer<'_> {
 
     /// Runs `job` and uploads its files, which the cache does not get.
     async fn run_in_memory(&self, job: Job) -> Result<TableEdit, JobError> {
-        let mut files = self.storage.files.clone();
+        // No flush runs meanwhile.
+        let store = self.storage.get_job_store(self.host, JobType::Flush);
+        let mut files = self.storage.files.with_store(store);
         files.cache = Arc::new(MeteredDirectory::in_memory(
             files.cache,
             self.get_max_output_bytes(),
