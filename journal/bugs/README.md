@@ -436,7 +436,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [During an upgrade, a valid upsert got a version conflict](new-false-conflict-during-upgrade.md)
 - [A passing store fault can require a confirmed repair](new-false-repair-marker.md)
 - [A fault ended a change by query or an export with 500 (open for changes that are not idempotent)](new-fault-ends-change-with-500.md)
-- [On a slow store, replacing an owner takes longer than its final flush (open)](new-final-flush-takeover-is-slower.md)
+- [On a slow store, replacing an owner takes longer than its final flush](new-final-flush-takeover-is-slower.md)
 - [Flushes kept a node from proving the loss of a log's end](new-flushes-delay-log-positions.md)
 - [A forwarded 429 or 503 had no `Retry-After`](new-forwarded-refusal-lacks-retry-after.md)
 - [Searches for frequent words timed out on a node that `dd3df4c` could serve](new-frequent-words-saturate-node.md)
@@ -453,7 +453,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Import proposed mappings that the server refuses](new-import-refuses-own-proposal.md)
 - [An import over a slow link stopped with 408](new-import-slow-uplink.md)
 - [The failing WAL uploads of one index stopped the writes of all indexes](new-index-holds-all-permits.md)
-- [A write gets 504 when a partitioned coordinator flushes its shard (open for the final flush of a split)](new-isolated-flush-fails-write.md)
+- [A write gets 504 when a partitioned coordinator flushes its shard](new-isolated-flush-fails-write.md)
 - [The default values of Java's high-level client were refused](new-java-default-requests.md)
 - [Two ordinary kills quarantined an index that its node was serving](new-kills-quarantine-serving-index.md)
 - [One large bulk on a slow store link made each node unhealthy in turn](new-large-bulk-makes-nodes-unhealthy.md)
