@@ -12,8 +12,8 @@ Json = dict[str, Any]
 
 NEIGHBOR_COUNT = 10
 MAX_RESULT_WINDOW = 10_000
-# The knn_score script returns 1 + cosine similarity, so an identical vector scores 2 apart from rounding.
-IDENTICAL_VECTOR_SCORE = 1.9999
+# The knn_score script returns (1 + cosine similarity) / 2, so an identical vector scores 1 apart from rounding.
+IDENTICAL_VECTOR_SCORE = 0.99995
 
 
 class WrongAnswerError(Exception):

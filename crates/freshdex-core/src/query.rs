@@ -103,6 +103,7 @@ pub enum Query {
     /// The rows that a [`Self::Knn`] clause has found on all shards, at the timestamp of the same search.
     Neighbors(Vec<Neighbor>),
     /// Every row that matches `filter` and has a vector, scored by its exact distance in `space`.
+    /// A cosine scores `1 + cos`, as in every release. See [`Self::from_vector_script`].
     ExactVector {
         field_id: FieldId,
         vector: Vec<f32>,
@@ -206,6 +207,36 @@ macro_rules! list_children {
 }
 
 impl Query {
+    /// Converts the score of a cosine from that of [`Self::ExactVector`] to that of [`Self::Knn`].
+    pub const EXACT_COSINE_FACTOR: f32 = 0.5;
+
+    /// Returns the query of the `knn_score` script: each match of `filter` has the score of [`Self::Knn`], or 0 without
+    /// a vector. The shards of all releases score its clauses alike.
+    pub fn from_vector_script(
+        field_id: FieldId,
+        vector: Vec<f32>,
+        space: crate::schema::VectorSpace,
+        filter: Self,
+    ) -> Self {
+        let mut clause = Self::ExactVector {
+            field_id,
+            vector,
+            space,
+            filter: Self::MatchAll.into(),
+        };
+        if space == crate::schema::VectorSpace::Cosine {
+            clause = Self::Boost {
+                query: clause.into(),
+                factor: Self::EXACT_COSINE_FACTOR,
+            };
+        }
+        Self::Bool(BoolQuery {
+            filter: vec![filter],
+            should: vec![clause],
+            ..BoolQuery::default()
+        })
+    }
+
     /// Returns the direct subqueries.
     pub fn list_children(&self) -> impl Iterator<Item = &Self> {
         let (clauses, child) = list_children!(self);

@@ -26,7 +26,7 @@ pub(crate) enum Scorer<'a> {
     Rows(Rc<ScoredRows>),
     /// 0 for a row without a matching child.
     Nested(Rc<NestedClause<'a>>),
-    /// The `knn_score` script.
+    /// The `knn_score` script. 0 for a row without a vector.
     Vector {
         index: VectorIndex<'a>,
         scorer: ExactScorer,
@@ -233,6 +233,9 @@ impl<'a> Scorer<'a> {
         match (self, filter) {
             (Self::Text(scored), Filter::Text(matched)) => Rc::ptr_eq(scored, matched),
             (Self::Rows(scored), Filter::Rows(matched)) => Rc::ptr_eq(scored, matched),
+            (Self::Vector { index, .. }, Filter::HasEntry(liveness)) => {
+                liveness.has_same_entries(&index.get_liveness())
+            }
             (Self::Boost { scorer, .. }, _) => scorer.is_zero_outside(filter),
             (Self::Combination { scorers, .. }, _) => {
                 scorers.iter().all(|scorer| scorer.is_zero_outside(filter))

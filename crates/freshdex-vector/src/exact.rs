@@ -45,7 +45,7 @@ impl ExactScorer {
         self.convert_to_score(self.compute_distance(vector))
     }
 
-    /// Returns the score of the `knn_score` script.
+    /// Returns the score of an `ExactVector` clause.
     pub fn compute_script_score(&self, vector: &[u8]) -> f32 {
         self.convert_to_script_score(self.compute_score(vector))
     }
@@ -60,7 +60,7 @@ impl ExactScorer {
         }
     }
 
-    /// Converts the score of a `knn` query to that of the script, which differs only for cosine similarity: `1 + cos`.
+    /// Converts the score of a `knn` query to that of an `ExactVector` clause, which differs only for cosine similarity: `1 + cos`.
     pub fn convert_to_script_score(&self, score: f32) -> f32 {
         score
             * if self.space == VectorSpace::Cosine {

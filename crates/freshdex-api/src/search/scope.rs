@@ -136,11 +136,10 @@ impl AliasFilter {
         for child in query.list_children_mut() {
             self.restrict_vector_searches(child)?;
         }
-        let own_filter = match query {
-            Query::Knn { filter, .. } => filter.get_or_insert_with(|| Query::MatchAll.into()),
-            Query::ExactVector { filter, .. } => filter,
-            _ => return Ok(()),
+        let Query::Knn { filter, .. } = query else {
+            return Ok(());
         };
+        let own_filter = filter.get_or_insert_with(|| Query::MatchAll.into());
         let previous = std::mem::replace(&mut **own_filter, Query::MatchNone);
         **own_filter = intersect_queries(previous, self.copy_query()?);
         Ok(())
@@ -148,7 +147,7 @@ impl AliasFilter {
 
     fn restrict_query(&self, query: &mut Query) -> Result<()> {
         self.restrict_vector_searches(query)?;
-        if !matches!(query, Query::Knn { .. } | Query::ExactVector { .. }) {
+        if !matches!(query, Query::Knn { .. }) {
             *query = intersect_queries(
                 std::mem::replace(query, Query::MatchNone),
                 self.copy_query()?,

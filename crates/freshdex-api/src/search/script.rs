@@ -79,7 +79,7 @@ impl QueryParser<'_> {
         let script = options.take_required("script")?;
         let read_text = |key| script.find_member(key).and_then(JsonValue::get_scalar_text);
         if read_text("lang") == Some("knn") || read_text("source") == Some("knn_score") {
-            return options.finish_query(self.parse_knn_score(query, script)?);
+            return options.finish_query(self.parse_knn_score(*query, script)?);
         }
         let script = self.parse_search_script(script, ScriptKind::ScoredRow)?;
         let query = apply_boost(Query::ScriptScore { query, script }, options.take_boost()?);

@@ -51,7 +51,7 @@ impl QueryParser<'_> {
 
     pub(super) fn parse_knn_score(
         &mut self,
-        filter: Box<Query>,
+        filter: Query,
         script: &JsonValue<'_>,
     ) -> Result<Query> {
         self.raise_class(RequestClass::ExactVector);
@@ -80,11 +80,6 @@ impl QueryParser<'_> {
             parameters.take_required("query_value")?,
         )?;
         parameters.check_all_taken()?;
-        Ok(Query::ExactVector {
-            field_id,
-            vector,
-            space,
-            filter,
-        })
+        Ok(Query::from_vector_script(field_id, vector, space, filter))
     }
 }

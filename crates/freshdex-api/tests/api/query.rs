@@ -288,12 +288,7 @@ fn compound_and_vector_queries_apply_opensearch_defaults() {
         ),
         (
             json!({"script_score": {"query": all, "script": script}}),
-            Query::ExactVector {
-                field_id,
-                vector: vec![0.0; 2],
-                space: VectorSpace::L2,
-                filter,
-            },
+            Query::from_vector_script(field_id, vec![0.0; 2], VectorSpace::L2, *filter),
         ),
     ]);
 }

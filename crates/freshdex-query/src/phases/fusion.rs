@@ -63,7 +63,8 @@ fn normalize_scores(normalization: Normalization, scores: &[f64]) -> Vec<f64> {
         Normalization::MinMax if highest == lowest => 1.0,
         Normalization::MinMax => make_positive((score - lowest) / (highest - lowest)),
         Normalization::L2 => score / length,
-        Normalization::ZScore if highest == lowest => highest,
+        // OpenSearch compares the mean as a float. Equal scores all have that mean.
+        Normalization::ZScore if score as f32 == mean as f32 => highest,
         Normalization::ZScore => make_positive((score - mean) / deviation),
         Normalization::ReciprocalRank { rank_constant } => f64::from(rank_constant + rank).recip(),
     };
@@ -98,6 +99,12 @@ fn combine_scores(fusion: &Fusion, scores: &[f64]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn z_score_of_the_mean_is_the_highest_score() {
+        let scores = normalize_scores(Normalization::ZScore, &[6.0, 4.0, 2.0]);
+        assert_eq!(scores, [1.0, 6.0, MIN_NORMALIZED_SCORE]);
+    }
 
     #[test]
     fn fused_scores_follow_the_formulas() {

@@ -35,7 +35,7 @@ pub(super) async fn rank_page(
     let mut result = match &phases.hybrid {
         _ if window.limit == 0 => summarize_matches(reader, window).await?,
         Some(hybrid) => rank_hybrid(reader, window, hybrid, rescorers).await?,
-        None => rank_with_rescorers(reader, window, rescorers).await?,
+        None => rank_with_rescorers(reader, window, rescorers, |_| true).await?,
     };
     if !rescorers.is_empty() {
         rescore_top_hits(reader, request, rescorers, &mut result.aggregations).await?;
@@ -76,9 +76,11 @@ async fn rank_hybrid(
         statistics: request.statistics.clone(),
         ..SearchRequest::new(query.clone(), hybrid.depth.unwrap_or(request.limit))
     }));
+    // As in OpenSearch, a subquery ranks no row that it scores 0, such as one that matches only its filter.
+    let has_score = |hit: &RankedRow| hit.score.is_some_and(|score| score > 0.0);
     let rankings = subrequests
         .into_iter()
-        .map(|request| rank_with_rescorers(reader, request, rescorers));
+        .map(|request| rank_with_rescorers(reader, request, rescorers, has_score));
     let (rankings, mut result) =
         try_join(try_join_all(rankings), summarize_matches(reader, request)).await?;
     result.hits = fuse_rankings(
@@ -148,13 +150,17 @@ async fn rescore_top_hits(
     Ok(())
 }
 
+/// Omits the hits that fail `is_ranked` before the first of `rescorers`.
 async fn rank_with_rescorers(
     reader: &impl IndexReader,
     request: SearchRequest,
     rescorers: &[Rescorer],
+    is_ranked: impl Fn(&RankedRow) -> bool,
 ) -> Result<MergedResult> {
     if rescorers.is_empty() {
-        return reader.rank_rows(request).await;
+        let mut result = reader.rank_rows(request).await?;
+        result.hits.retain(is_ranked);
+        return Ok(result);
     }
     let limit = extend_window(request.limit, rescorers);
     let mut result = reader
@@ -163,6 +169,7 @@ async fn rank_with_rescorers(
             ..request.clone()
         })
         .await?;
+    result.hits.retain(is_ranked);
     apply_rescorers(
         reader,
         &request,

@@ -448,12 +448,33 @@ impl Generator {
                 let query = generate_child(self);
                 self.generate_ranking(query)
             }
-            30 => build_exact_vector(self.generate_vector(), generate_child(self)),
+            30 => {
+                let filter = generate_child(self);
+                self.generate_exact_vector(filter)
+            }
             _ => build_knn(
                 self.generate_vector(),
                 self.key_count + 100,
                 Some(generate_child(self)),
             ),
+        }
+    }
+
+    /// Returns the `knn_score` script of this release, also with the boost of a cosine, or that of a gateway of 0.3.0.
+    fn generate_exact_vector(&mut self, filter: Query) -> Query {
+        let vector = self.generate_vector();
+        let form = self.rng.random_range(0..3);
+        if form == 0 {
+            return build_exact_vector(vector, filter);
+        }
+        let query =
+            Query::from_vector_script(get_field_id("embedding"), vector, VectorSpace::L2, filter);
+        match form {
+            1 => query,
+            _ => Query::Boost {
+                query: query.into(),
+                factor: Query::EXACT_COSINE_FACTOR,
+            },
         }
     }
 
@@ -529,7 +550,8 @@ impl Generator {
         }
         .extend(filters);
 
-        let exact_query = build_exact_vector(self.generate_vector(), self.generate_query(0));
+        let exact_filter = self.generate_query(0);
+        let exact_query = self.generate_exact_vector(exact_filter);
         let knn_filter = self.rng.random_bool(0.7).then(|| self.generate_query(0));
         let knn_query = build_knn(
             self.generate_vector(),

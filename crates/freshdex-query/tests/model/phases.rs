@@ -169,7 +169,15 @@ impl Index<'_> {
     }
 
     fn check_hybrid(&self, generator: &mut Generator) {
-        let queries = generator.generate_list(1, 3, |generator| generator.generate_query(0));
+        let mut queries = generator.generate_list(1, 3, |generator| generator.generate_query(0));
+        if generator.rng.random_bool(0.5) {
+            // The rows that match only the filter score 0.
+            queries[0] = Query::Bool(freshdex_core::query::BoolQuery {
+                filter: vec![Query::MatchAll],
+                should: vec![queries[0].clone()],
+                ..Default::default()
+            });
+        }
         let mut expected = BTreeMap::new();
         for scores in queries.iter().map(|query| self.score_rows(query)) {
             let length = scores
@@ -177,7 +185,7 @@ impl Index<'_> {
                 .map(|score| score * score)
                 .sum::<f64>()
                 .sqrt();
-            for (key, score) in scores {
+            for (key, score) in scores.into_iter().filter(|&(_, score)| score > 0.0) {
                 *expected.entry(key).or_default() += score / length;
             }
         }
