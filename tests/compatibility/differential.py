@@ -29,6 +29,7 @@ from index_set_cases import list_index_set_cases
 from long_requests import Dialogue, create_load_request, list_dialogues, list_long_requests
 from nested_cases import NestedGenerator
 from query_cases import list_query_cases
+from query_string_cases import list_query_string_cases
 from reads import ReadGenerator
 from reindex_cases import list_reindex_cases
 from relevance_cases import RelevanceGenerator
@@ -153,6 +154,7 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
     for request in [
         *RelevanceGenerator(tests[-1].random).list_requests(options.requests // 4),
         *list_combination_cases(),
+        *list_query_string_cases(),
     ]:
         tests[-1].compare_request(request)
     tests.append(IndexTest("field-types", options.seed, freshdex_nodes, opensearch_node))

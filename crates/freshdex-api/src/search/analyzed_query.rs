@@ -65,6 +65,7 @@ impl QueryParser<'_> {
             && self.is_text_field(field_id)
             && options.kind == MatchKind::Tokens
             && !options.fuzziness.is_enabled()
+            && !options.keeps_lucene_clauses
             && !graph.has_side_paths
             && graph.edges.len() == graph.token_count
         {
@@ -91,6 +92,13 @@ impl QueryParser<'_> {
                 [edge] => self.create_position_clause(target, &edge.tokens, is_prefix, options)?,
                 _ => self.create_segment_clause(target, segment, is_prefix, options)?,
             });
+        }
+        // Lucene counts a leading gap as a position, unless there is only one token.
+        let has_one_position = clauses.len() == 1
+            && !graph.has_side_paths
+            && (graph.token_count == 1 || !graph.has_leading_gap());
+        if options.keeps_lucene_clauses && has_one_position {
+            return Ok(clauses.remove(0));
         }
         options.combine_clauses(clauses)
     }
@@ -119,7 +127,7 @@ impl QueryParser<'_> {
         )
     }
 
-    fn is_text_field(&self, field_id: FieldId) -> bool {
+    pub(super) fn is_text_field(&self, field_id: FieldId) -> bool {
         matches!(self.schema.get_field(field_id).kind, FieldKind::Text { .. })
     }
 
@@ -281,6 +289,7 @@ impl QueryParser<'_> {
         }
         let field_id = match target {
             Target::Field(field_id) if self.is_text_field(field_id) => field_id,
+            Target::Field(_) if options.is_lenient => return Ok(Query::MatchNone),
             Target::Field(field_id) => {
                 return Err(Error::invalid_request(format!(
                     "a phrase of several tokens needs a text field, but [{}] is none",

@@ -7,7 +7,8 @@ use freshdex_core::date::DateFormat;
 use freshdex_core::ip::encode_block;
 use freshdex_core::json::JsonValue;
 use freshdex_core::query::Query;
-use freshdex_core::schema::{Field, FieldKind};
+use freshdex_core::schema::placeholder::UNSUPPORTED_METADATA_FIELDS;
+use freshdex_core::schema::{Field, FieldKind, METADATA_FIELDS};
 use freshdex_core::source_filter::matches_wildcard;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result};
@@ -308,6 +309,17 @@ impl QueryParser<'_> {
         check_field_name(name, "exists")?;
         if matches!(name, "_id" | "_index") {
             return options.finish_query(Query::MatchAll);
+        }
+        // OpenSearch expands a pattern to its metadata fields too, and then fails or finds every row.
+        if name.contains('*')
+            && self.selects_changed_rows()
+            && let Some(metadata_name) =
+                (METADATA_FIELDS.iter().chain(&UNSUPPORTED_METADATA_FIELDS))
+                    .find(|metadata_name| matches_wildcard(name, metadata_name))
+        {
+            return Err(Error::invalid_request(format!(
+                "[exists] in a change by query cannot have the pattern [{name:.100}], which matches the metadata field [{metadata_name}]"
+            )));
         }
         let mut clauses = Vec::new();
         let is_completion = |field: &Field| field.get_options().completion.is_some();

@@ -37,7 +37,11 @@ impl DateParser<'_> {
     fn apply_time_zone(self, text: &str, millis: Option<i64>) -> Option<i64> {
         match self.time_zone {
             Some(time_zone) if !self.format.has_offset(text) => {
-                time_zone.convert_local_millis(millis?).or(millis)
+                // Of the two offsets of a repeated hour, OpenSearch prefers that of UTC, and otherwise the earlier one.
+                match time_zone.get_offset_millis(millis?) {
+                    0 => millis,
+                    _ => time_zone.convert_local_millis(millis?).or(millis),
+                }
             }
             _ => millis,
         }

@@ -162,7 +162,7 @@ impl<'a> QueryParser<'a> {
             pattern.chars().count(),
             MAX_REGEX_LENGTH,
         )?;
-        // Each literal with the wildcard after it, in the syntax of a regular expression.
+        // Each literal with the wildcard or the case-sensitive letter after it, in the syntax of a regular expression.
         let mut parts = Vec::<(String, &str)>::new();
         let mut literal = String::new();
         let mut characters = pattern.chars();
@@ -171,6 +171,14 @@ impl<'a> QueryParser<'a> {
                 '*' if literal.is_empty() && parts.last().is_some_and(|part| part.1 == ".*") => {}
                 '*' => parts.push((std::mem::take(&mut literal), ".*")),
                 '?' => parts.push((std::mem::take(&mut literal), ".")),
+                // As in OpenSearch, an escaped letter matches only its own case.
+                '\\' if syntax.is_case_insensitive
+                    && let rest = characters.as_str()
+                    && rest.starts_with(|next: char| next.is_ascii_alphabetic()) =>
+                {
+                    characters.next();
+                    parts.push((std::mem::take(&mut literal), &rest[..1]));
+                }
                 '\\' => literal.push(characters.next().unwrap_or(character)),
                 _ => literal.push(character),
             }

@@ -98,6 +98,9 @@ pub(super) struct MatchOptions<'v, 'a> {
     pub matches_all_without_tokens: bool,
     /// Text that is not a value of a numeric, date or boolean field matches nothing instead of failing.
     pub is_lenient: bool,
+    /// Whether the result is a [`Query::Bool`] exactly if Lucene's is a Boolean query, and has the same clauses.
+    /// A query string splits and counts them.
+    pub keeps_lucene_clauses: bool,
 }
 
 impl<'v, 'a> MatchOptions<'v, 'a> {
@@ -113,6 +116,7 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
             minimum_should_match: None,
             matches_all_without_tokens: false,
             is_lenient: false,
+            keeps_lucene_clauses: false,
         }
     }
 
@@ -156,6 +160,7 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
             matches_all_without_tokens: take_choice("zero_terms_query", "none", "all")?,
             is_lenient: take_choice("lenient", "false", "true")?,
             minimum_should_match: options.take_optional("minimum_should_match"),
+            keeps_lucene_clauses: false,
         })
     }
 
@@ -201,8 +206,15 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
         if should.is_empty() {
             return Ok(self.create_empty_query());
         }
+        if self.keeps_lucene_clauses && self.requires_all_tokens {
+            return Ok(Query::Bool(BoolQuery {
+                must: should,
+                ..BoolQuery::default()
+            }));
+        }
         let minimum_should_match = self.get_minimum_match_count(should.len())?;
         if minimum_should_match == 1
+            && !self.keeps_lucene_clauses
             && self.kind == MatchKind::Tokens
             && !self.fuzziness.is_enabled()
         {
@@ -233,6 +245,13 @@ fn merge_token_clauses(clauses: &mut Vec<Query>) {
         merged
     });
     clauses.extend(merged);
+}
+
+fn is_empty_clause(query: &Query) -> bool {
+    match query {
+        Query::Boost { query, .. } => is_empty_clause(query),
+        _ => matches!(query, Query::MatchNone),
+    }
 }
 
 impl<'a> QueryParser<'a> {
@@ -311,6 +330,7 @@ impl<'a> QueryParser<'a> {
         )?;
         let mut queries = Vec::with_capacity(factors_by_name.len());
         let mut has_searched_field = false;
+        let mut has_empty_clause = false;
         let mut groups = Vec::<FieldGroup>::new();
         let mut boolean_fields = Vec::new();
         for &(name, factor) in factors_by_name {
@@ -342,8 +362,14 @@ impl<'a> QueryParser<'a> {
                 boolean_fields.push((field_id, factor));
                 continue;
             }
-            let query = query.filter(|query| !matches!(query, Query::MatchNone));
-            queries.extend(query.map(|query| apply_boost(query, factor)));
+            match query {
+                // Lucene omits only an unmapped field and a text without tokens.
+                None | Some(Query::MatchNone) => {
+                    has_empty_clause |= (self.schema.find_field(name))
+                        .is_some_and(|field_id| !self.is_text_field(field_id))
+                }
+                Some(query) => queries.push(apply_boost(query, factor)),
+            }
         }
         if !boolean_fields.is_empty() {
             queries.push(Query::CrossFields {
@@ -370,6 +396,15 @@ impl<'a> QueryParser<'a> {
                 (Query::MatchAll, &[(_, factor)]) => apply_boost(query, factor),
                 _ => query,
             });
+        }
+        if match_options.keeps_lucene_clauses {
+            queries.retain(|query| !is_empty_clause(query));
+            if has_empty_clause && queries.len() == 1 {
+                return Ok(Some(Query::DisjunctionMax {
+                    queries,
+                    tie_breaker,
+                }));
+            }
         }
         Ok(has_searched_field.then(|| combination.combine_queries(queries)))
     }

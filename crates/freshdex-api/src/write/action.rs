@@ -91,6 +91,7 @@ impl<'a> ActionMetadata<'a> {
         let mut reader = JsonReader::new(line);
         let mut metadata = Self::new(Action::Index, None);
         let mut action_count = 0;
+        let (mut key_count, mut index_name_count) = (0, 0);
         reader.read_object(|reader, name| {
             action_count += 1;
             metadata.action = match name.as_ref() {
@@ -101,14 +102,23 @@ impl<'a> ActionMetadata<'a> {
                 _ => return Err(create_action_error(&name)),
             };
             reader.read_object(|reader, name| match name.as_ref() {
-                "_id" => read_name(reader, "_id").map(|key| metadata.key = key),
+                "_id" => {
+                    key_count += 1;
+                    read_name(reader, "_id").map(|key| metadata.key = key)
+                }
                 "_index" => {
+                    index_name_count += 1;
                     read_name(reader, "_index").map(|index_name| metadata.index_name = index_name)
                 }
                 _ => metadata.set_parameter(&name, &JsonValue::read_value(reader)?),
             })
         })?;
         reader.expect_end()?;
+        if action_count == 1 && (key_count > 1 || index_name_count > 1) {
+            return Err(Error::invalid_request(format!(
+                "action line [{line:.100}] has a duplicate [_id] or [_index]"
+            )));
+        }
         if reader.has_unpaired_surrogate_since(&JsonReader::new(line)) {
             metadata.set_error(Error::invalid_request(
                 "[_id] or [_index] has an unpaired surrogate",

@@ -18,6 +18,9 @@ const TYPES: [(&str, FieldKind); 9] = [
     ("geo_point", FieldKind::GeoPoint),
 ];
 
+/// The metadata fields of OpenSearch beyond [`METADATA_FIELDS`]. Rows have values in them there, and none here.
+pub const UNSUPPORTED_METADATA_FIELDS: [&str; 3] = ["_field_names", "_ignored", "_nested_path"];
+
 /// The id of a placeholder is this plus its position in [`get_placeholder_schema`].
 pub const FIRST_PLACEHOLDER_ID: FieldId = 0xFF00;
 
@@ -84,6 +87,8 @@ impl Schema {
             }
         }
         let is_dynamic = matches!(dynamic, Dynamic::True | Dynamic::StrictAllowTemplates);
-        find_placeholder_id(type_name).filter(|_| is_dynamic && !METADATA_FIELDS.contains(&path))
+        let is_metadata =
+            METADATA_FIELDS.contains(&path) || UNSUPPORTED_METADATA_FIELDS.contains(&path);
+        find_placeholder_id(type_name).filter(|_| is_dynamic && !is_metadata)
     }
 }

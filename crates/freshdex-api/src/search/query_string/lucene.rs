@@ -65,17 +65,7 @@ pub(super) fn parse_text(
 /// Returns one clause per position of the analyzed text of one field.
 fn split_positions(query: Query) -> Vec<Query> {
     match query {
-        Query::Match {
-            field_id, tokens, ..
-        } => tokens
-            .into_iter()
-            .map(|token| Query::Match {
-                field_id,
-                tokens: vec![token],
-                minimum_match_count: 1,
-            })
-            .collect(),
-        Query::Bool(query) if query.must.is_empty() => query.should,
+        Query::Bool(query) => [query.must, query.should].into_iter().flatten().collect(),
         query => vec![query],
     }
 }
@@ -121,6 +111,10 @@ impl<'s> Parser<'s, '_, '_> {
             if let Some(text) = self.take_words() {
                 // As in OpenSearch, all of the words are the bound of a comparison.
                 let query = self.create_leaf(field, Word(&text), None)?;
+                // Lucene does not split the only clause of a group.
+                if is_first && matches!(self.tokens, [] | [Close, ..]) {
+                    return Ok(query);
+                }
                 is_first_plain |= is_first && query.is_some();
                 clauses.extend(
                     query
@@ -224,11 +218,7 @@ impl<'s> Parser<'s, '_, '_> {
 
     fn match_existence(&mut self, name: &str) -> Result<Option<Query>> {
         self.builder.parser.count_clauses(1)?;
-        let options = JsonValue::Object(vec![("field".into(), JsonValue::String(name.into()))]);
-        self.builder
-            .parser
-            .parse_exists(Options::new("exists", &options)?)
-            .map(Some)
+        self.builder.match_existence(name).map(Some)
     }
 
     /// Each bound has its key in a `range` query.
@@ -283,7 +273,10 @@ impl<'s> Parser<'s, '_, '_> {
         token: Token<'_>,
         distance: Option<&str>,
     ) -> Result<Option<Query>> {
-        let only_field = self.find_only_field(field);
+        // As in OpenSearch, `fields` are expanded first, so that none of them stands for an object or for every row.
+        let only_field = (self.find_only_field(field)).filter(|&name| {
+            field.is_some() || self.has_default_field || matches!(name, "_id" | "_index")
+        });
         match (token, distance) {
             (Word(text), Some(distance)) => {
                 let fuzziness = match distance {
@@ -303,9 +296,12 @@ impl<'s> Parser<'s, '_, '_> {
             (Word(text), _) if let Some(bound) = self.find_comparison(field, text) => {
                 self.match_range(field, [bound])
             }
-            (Word(text), _) => self.search_fields(field, |builder, fields| {
-                builder.match_words(fields, &decode_escapes(text))
-            }),
+            (Word(text), _) => {
+                let slop = self.phrase_slop;
+                self.search_fields(field, |builder, fields| {
+                    builder.match_words(fields, &decode_escapes(text), slop)
+                })
+            }
             (Phrase(text), _) => {
                 let slop = distance
                     .and_then(|text| text.parse::<f32>().ok())
@@ -321,6 +317,9 @@ impl<'s> Parser<'s, '_, '_> {
                 .count_clauses(1)
                 .map(|()| Some(Query::MatchAll)),
             (Wildcard("*"), _) if let Some(name) = only_field => self.match_existence(name),
+            (Wildcard("*"), _) => {
+                self.search_fields(field, |builder, fields| builder.match_any_value(fields))
+            }
             (Wildcard(pattern), _) => {
                 match split_unescaped(pattern, |character| "*?".contains(character)) {
                     ("", _) if !self.allows_leading_wildcard => Err(create_syntax_error(

@@ -116,13 +116,16 @@ impl QueryParser<'_> {
         };
         let mut query = query.unwrap_or(Query::MatchNone);
         if let Some(minimum) = options.take_optional("minimum_should_match") {
-            let (count, clause_count) = match &mut query {
+            // Only `query_string` applies it below a boost.
+            let mut root = &mut query;
+            while !is_simple && matches!(root, Query::Boost { .. }) {
+                root = root
+                    .list_children_mut()
+                    .next()
+                    .expect("a boost has a child");
+            }
+            let (count, clause_count) = match root {
                 Query::Bool(query) => (&mut query.minimum_should_match, query.should.len()),
-                Query::Match {
-                    minimum_match_count,
-                    tokens,
-                    ..
-                } if tokens.len() > 1 => (minimum_match_count, tokens.len()),
                 _ => (&mut 0, 0),
             };
             *count = parse_minimum_should_match(minimum, clause_count)?.max(*count);
@@ -194,17 +197,16 @@ impl<'a> ClauseBuilder<'_, 'a> {
         text: &str,
         combination: FieldCombination,
         slop: u32,
+        analyzer: Option<&str>,
     ) -> Result<Option<Query>> {
         let text = JsonValue::String(text.into());
         let options = MatchOptions {
-            analyzer: self
-                .quote_analyzer
-                .filter(|_| combination.kind.is_phrase())
-                .or(self.analyzer),
+            analyzer,
             slop,
             has_synonym_phrases: self.has_synonym_phrases,
             requires_all_tokens: self.requires_all,
             is_lenient: self.is_lenient,
+            keeps_lucene_clauses: true,
             ..MatchOptions::new(&text, combination.kind)
         };
         let has_only_text = self.list_text_fields(fields).is_some();
@@ -236,8 +238,9 @@ impl<'a> ClauseBuilder<'_, 'a> {
         (!field_ids.is_empty() && field_ids.iter().all(is_text)).then_some(field_ids)
     }
 
-    fn match_words(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
-        self.match_text(fields, text, self.combination, 0)
+    /// `slop` applies if the `type` is a phrase.
+    fn match_words(&mut self, fields: &Fields<'_>, text: &str, slop: u32) -> Result<Option<Query>> {
+        self.match_text(fields, text, self.combination, slop, self.analyzer)
     }
 
     fn match_phrase(
@@ -266,7 +269,23 @@ impl<'a> ClauseBuilder<'_, 'a> {
                 tie_breaker,
             },
             slop,
+            self.quote_analyzer.or(self.analyzer),
         )
+    }
+
+    fn match_existence(&mut self, name: &str) -> Result<Query> {
+        let options = JsonValue::Object(vec![("field".into(), JsonValue::String(name.into()))]);
+        self.parser.parse_exists(Options::new("exists", &options)?)
+    }
+
+    /// Returns the query for `*`. Unlike in `exists`, the name of an object stands for no field.
+    fn match_any_value(&mut self, fields: &Fields<'_>) -> Result<Option<Query>> {
+        self.match_each_field(fields, |this, name| {
+            match this.parser.schema.find_field(name) {
+                Some(_) => this.match_existence(name),
+                None => Ok(Query::MatchNone),
+            }
+        })
     }
 
     /// A lenient query skips the fields that are not strings if `create_query` fails for them.
@@ -287,7 +306,11 @@ impl<'a> ClauseBuilder<'_, 'a> {
             match query {
                 Err(_)
                     if self.is_lenient
-                        && !matches!(kind, FieldKind::Text { .. } | FieldKind::Keyword { .. }) => {}
+                        && !matches!(kind, FieldKind::Text { .. } | FieldKind::Keyword { .. }) =>
+                {
+                    // As in Lucene, the field still has a clause, so a minimum does not apply to that of another one.
+                    queries.push(Query::MatchNone)
+                }
                 query => queries.push(apply_boost(query?, factor)),
             }
         }
@@ -418,7 +441,11 @@ impl<'a> ClauseBuilder<'_, 'a> {
                         });
                 clauses.push(combine_clauses(queries.collect::<Result<_>>()?, false));
             }
-            Ok(combine_clauses(clauses, this.requires_all))
+            // Lucene nests the alternatives of a single position too, so a minimum counts them as one clause.
+            Ok(match tokens.len() {
+                0 | 1 => combine_clauses(clauses, this.requires_all),
+                _ => create_boolean_query(clauses, this.requires_all),
+            })
         })
     }
 }
@@ -426,14 +453,20 @@ impl<'a> ClauseBuilder<'_, 'a> {
 fn combine_clauses(mut clauses: Vec<Query>, requires_all: bool) -> Query {
     match clauses.len() {
         0 | 1 => clauses.pop().unwrap_or(Query::MatchNone),
-        _ if requires_all => Query::Bool(BoolQuery {
+        _ => create_boolean_query(clauses, requires_all),
+    }
+}
+
+fn create_boolean_query(clauses: Vec<Query>, requires_all: bool) -> Query {
+    Query::Bool(match requires_all {
+        true => BoolQuery {
             must: clauses,
             ..BoolQuery::default()
-        }),
-        _ => Query::Bool(BoolQuery {
+        },
+        false => BoolQuery {
             should: clauses,
             minimum_should_match: 1,
             ..BoolQuery::default()
-        }),
-    }
+        },
+    })
 }

@@ -114,7 +114,9 @@ impl Parser<'_, '_, '_> {
                 .builder
                 .match_prefix(self.fields, &remove_escapes(prefix)),
             _ if word == "\\" => Ok(None),
-            _ => self.builder.match_words(self.fields, &remove_escapes(word)),
+            _ => self
+                .builder
+                .match_words(self.fields, &remove_escapes(word), 0),
         }
     }
 

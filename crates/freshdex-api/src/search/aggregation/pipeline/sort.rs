@@ -17,7 +17,7 @@ use crate::search::sort::parse_is_descending;
 /// Equal buckets keep their order.
 struct BucketSort {
     criteria: Vec<SortCriterion>,
-    /// With a policy, a bucket without a value for any criterion is removed.
+    /// With [`GapPolicy::Skip`], a bucket without a value for any criterion is removed.
     gap_policy: Option<GapPolicy>,
     offset: usize,
     limit: usize,
@@ -87,9 +87,8 @@ impl BucketSort {
         let number = match (path, parent.format, self.gap_policy) {
             (BucketPath::Key, Some(format), _) => return format.convert_key(&bucket.key),
             (.., None) => path.read_number(parent, bucket).unwrap_or(f64::NAN),
-            (.., Some(policy)) => policy
-                .read_number(path, parent, bucket)
-                .unwrap_or(policy.get_gap_number()),
+            // An absent result, such as the first of a `derivative`, is no gap.
+            (.., Some(policy)) => policy.read_number(path, parent, bucket).unwrap_or(f64::NAN),
         };
         Scalar::Float(number)
     }
@@ -136,8 +135,9 @@ impl Operation for BucketSort {
             let values = Vec::from_iter(self.criteria.iter().map(read_value));
             let is_missing =
                 |value: &Scalar| matches!(value, Scalar::Float(number) if number.is_nan());
-            let is_kept =
-                self.gap_policy.is_none() || values.is_empty() || !values.iter().all(is_missing);
+            let is_kept = self.gap_policy != Some(GapPolicy::Skip)
+                || values.is_empty()
+                || !values.iter().all(is_missing);
             is_kept.then_some((values, bucket))
         };
         let mut pairs = Vec::from_iter(buckets.drain(..).filter_map(attach_values));
