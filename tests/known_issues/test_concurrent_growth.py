@@ -10,7 +10,7 @@ from servers import Json
 
 
 class ConcurrentWriteTestCase(ClusterTest):
-    def check_scripts(self, row: Json, patch: Json, script: str) -> None:
+    def check_scripts(self, row: Json, patch: Json, script: str, delay_seconds: float = 1) -> None:
         """Sends a bulk with `script`, which appends to the history of `row`, while the store delays `patch`."""
         cluster = self.create_cluster()
         cluster.memory_mib = 1024
@@ -31,7 +31,7 @@ class ConcurrentWriteTestCase(ClusterTest):
         with ThreadPoolExecutor(2) as pool:
             pool.submit(cluster.send_request, "POST", "/shop/_update/0", {"doc": patch})
             require_result(has_held.is_set, "a PUT of the log")
-            time.sleep(1)
+            time.sleep(delay_seconds)
             pool.submit(cluster.send_request, "POST", "/shop/_bulk", update * update_count)
             time.sleep(3)
             is_released.set()
@@ -43,3 +43,8 @@ class ConcurrentGrowthTest(ConcurrentWriteTestCase):
     @repeat_test
     def test_bulk_is_atomic_when_another_write_enlarges_its_row(self) -> None:
         self.check_scripts({"history": ""}, {"history": "h" * (1 << 20)}, "ctx._source.history += 'e'")
+
+    @repeat_test
+    def test_reservation_lasts_while_its_write_is_in_flight(self) -> None:
+        """The bulk arrives after the lease of 3 s, which the gateway must have renewed."""
+        self.check_scripts({"history": ""}, {"history": "h" * (1 << 20)}, "ctx._source.history += 'e'", 3.5)

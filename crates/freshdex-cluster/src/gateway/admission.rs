@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Add;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::operation::{OperationDecoder, OperationKind};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::{Error, ErrorKind, Result};
-use freshdex_runtime::{Executor, Time};
+use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_shard::WriteCost;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::channel::oneshot;
+use futures::future::{Either, join, join_all, select};
 
 use super::Gateway;
 use super::forecast::{PartForecast, check_cost, count_logged_bytes};
@@ -24,7 +26,8 @@ use super::write_request::WriteRequest;
 use crate::catalog::{IndexState, NodeId};
 use crate::replica::ReplicaHost;
 use crate::replica::write_capacity::{
-    CapacityReply, CapacityRequest, Demand, compute_output_capacity,
+    CapacityReply, CapacityRequest, Demand, Priority, RENEWAL_INTERVAL, RowUse,
+    compute_output_capacity,
 };
 use crate::rpc::Alternative;
 
@@ -34,8 +37,11 @@ const MIN_RESERVED_BYTES: u64 = 2 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Documents are analyzed, and not bounded by their size, if their bound exceeds a node's capacity divided by this.
 const MAX_BOUND_DIVISOR: u64 = 16;
-/// A write waits for a standby only if it takes more than its capacity divided by this.
+/// A write reserves memory on a standby only if it takes more than its capacity divided by this.
 const STANDBY_DEMAND_DIVISOR: u64 = 32;
+/// A standby's reply may follow those of the owners by this much per MiB of its output, a tenth of the time to apply that.
+const STANDBY_TIMEOUT_PER_MIB: Duration = Duration::from_millis(1);
+const MIN_STANDBY_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// Lasts until the request's batch has ended.
 #[derive(Default)]
@@ -64,6 +70,29 @@ struct Reservation {
     node_id: NodeId,
     id: u64,
     is_used: bool,
+    _renewal: TaskHandle,
+}
+
+impl Reservation {
+    fn new(host: &Arc<ReplicaHost>, node_id: NodeId) -> Self {
+        let (id, task_host) = (host.runtime.generate_random(), host.clone());
+        let renew_lease = async move {
+            let runtime = &task_host.runtime;
+            loop {
+                runtime.sleep(RENEWAL_INTERVAL).await;
+                let call =
+                    task_host.call_node(node_id, CapacityRequest::Renew(id), Alternative::None);
+                runtime.run_with_timeout(RENEWAL_INTERVAL, call).await;
+            }
+        };
+        Self {
+            host: host.clone(),
+            node_id,
+            id,
+            is_used: false,
+            _renewal: host.runtime.spawn(Executor::Request, renew_lease),
+        }
+    }
 }
 
 impl Drop for Reservation {
@@ -203,9 +232,13 @@ impl Gateway {
         let mut request = self
             .forecast_request(index, parts, other_batch_bytes, false)
             .await?;
-        let mut reservations = Vec::new();
+        let (mut reservations, mut priority) = (Vec::new(), None);
         while request.needs_reservation() {
-            let refusal = match Box::pin(self.reserve_capacity(index, &request)).await? {
+            let runtime = &self.runtime;
+            let priority = *priority.get_or_insert_with(|| {
+                (runtime.get_wall_clock_micros(), runtime.generate_random())
+            });
+            let refusal = match Box::pin(self.reserve_capacity(index, &request, priority)).await? {
                 Ok(granted) => {
                     reservations = granted;
                     break;
@@ -263,13 +296,20 @@ impl Gateway {
         if bounded_bytes > compute_output_capacity(&self.config, 0) / MAX_BOUND_DIVISOR {
             plan = Box::pin(self.plan_forecast(index, parts, true)).await;
         }
+        let forecast_time = self.runtime.get_time();
+        let mut forecasts = match plan.has_measurements() {
+            true => Box::pin(self.forecast_parts(index, parts, plan)).await?,
+            false => plan.forecasts,
+        };
+        for forecast in &mut forecasts {
+            if !RowUse::needs_reservation(forecast.rows.values().copied()) {
+                forecast.rows.clear();
+            }
+        }
         Ok(ForecastedParts {
             parts,
-            forecast_time: self.runtime.get_time(),
-            forecasts: match plan.has_measurements() {
-                true => Box::pin(self.forecast_parts(index, parts, plan)).await?,
-                false => plan.forecasts,
-            },
+            forecast_time,
+            forecasts,
             other_batch_bytes,
         })
     }
@@ -279,6 +319,7 @@ impl Gateway {
         &self,
         index: &Index,
         request: &ForecastedParts<'_>,
+        priority: Priority,
     ) -> Result<Result<Vec<Reservation>, Refusal>> {
         let find_index = || std::future::ready(self.find_owned_index(index, request.parts));
         let state = self.retry_while_unavailable(find_index).await?;
@@ -286,21 +327,59 @@ impl Gateway {
             .max(compute_output_capacity(&self.config, 0) / STANDBY_DEMAND_DIVISOR);
         let mut demands = request.list_demands(&state, min_standby_bytes, self.runtime.get_time());
         demands.retain(|&node_id, demand| {
+            demand.priority = priority;
             demand.disk_bytes > 0 || !self.endpoint.is_suspected(node_id)
         });
-        let mut reservations = Vec::from_iter(demands.keys().map(|&node_id| Reservation {
-            host: self.replicas.clone(),
-            node_id,
-            id: self.runtime.generate_random(),
-            is_used: false,
-        }));
-        let calls = Vec::from_iter(reservations.iter().map(|reservation| {
-            let demand = demands[&reservation.node_id].clone();
-            let request = CapacityRequest::Reserve(reservation.id, demand);
-            (self.replicas).call_node(reservation.node_id, request, Alternative::None)
-        }));
-        let replies = join_all(calls).await.into_iter().zip(&demands);
-        let refusals = replies.filter_map(|(reply, (&node_id, demand))| match reply {
+        let mut reservations = Vec::from_iter(
+            demands
+                .keys()
+                .map(|&node_id| Reservation::new(&self.replicas, node_id)),
+        );
+        let (sender, owners_replied) = oneshot::channel::<()>();
+        let owners_replied = owners_replied.shared();
+        let (mut owner_calls, mut standby_calls) = (Vec::new(), Vec::new());
+        for &Reservation { node_id, id, .. } in &reservations {
+            let demand = &demands[&node_id];
+            let call = self.request_reservation(node_id, id, demand);
+            let mut shards =
+                (request.parts.iter()).map(|part| &state.shards[part.shard_id as usize]);
+            if shards.any(|shard| shard.owner == Some(node_id)) {
+                owner_calls.push(call);
+                continue;
+            }
+            let timeout = MIN_STANDBY_TIMEOUT
+                .max(STANDBY_TIMEOUT_PER_MIB * (demand.output_bytes >> 20) as u32);
+            let deadline = (owners_replied.clone()).then(move |_| self.runtime.sleep(timeout));
+            standby_calls.push(async move {
+                // A stalled standby still gets the request, and counts the demand against later writes.
+                match select(pin!(call), deadline).await {
+                    Either::Left((refusal, _)) => refusal,
+                    Either::Right(_) => None,
+                }
+            });
+        }
+        let owner_calls = join_all(owner_calls).inspect(|_| drop(sender));
+        let (owner_refusals, standby_refusals) = join(owner_calls, join_all(standby_calls)).await;
+        if let Some(refusal) = (owner_refusals.into_iter().chain(standby_refusals))
+            .flatten()
+            .min()
+        {
+            return Ok(Err(refusal));
+        }
+        for reservation in &mut reservations {
+            reservation.is_used = true;
+        }
+        Ok(Ok(reservations))
+    }
+
+    async fn request_reservation(
+        &self,
+        node_id: NodeId,
+        id: u64,
+        demand: &Demand,
+    ) -> Option<Refusal> {
+        let request = CapacityRequest::Reserve(id, demand.clone());
+        match (self.replicas.call_node(node_id, request, Alternative::None)).await {
             // A node that does not answer loses its replicas to those that have.
             Ok(CapacityReply::Granted) | Err(_) => None,
             Ok(CapacityReply::TooLarge(max_bytes)) => Some(Refusal::TooLarge(
@@ -315,13 +394,6 @@ impl Gateway {
             Ok(CapacityReply::RowConflict(key)) => Some(Refusal::RowConflict(format!(
                 "other writes kept enlarging or rewriting the large row [{key}]"
             ))),
-        });
-        if let Some(refusal) = refusals.min() {
-            return Ok(Err(refusal));
         }
-        for reservation in &mut reservations {
-            reservation.is_used = true;
-        }
-        Ok(Ok(reservations))
     }
 }

@@ -191,7 +191,9 @@ impl Gateway {
             }
             Ok(costs)
         };
-        self.runtime.run_job(Pool::Query, forecast).await
+        (self.replicas.forecast_queue)
+            .run_forecast(index.id, self.config.write_timeout, forecast)
+            .await
     }
 
     /// Returns the index, the total cost and the growth of the rows of each part that `slices` belong to. `costs` are those of the documents.

@@ -33,7 +33,7 @@ use super::storage::preload::Preloads;
 use super::storage::repository::{CopyResources, RepositoryOpener};
 use super::storage::restore::count_concurrent_replays;
 use super::unflushed_budget::UnflushedTotals;
-use super::write_capacity::Reservations;
+use super::write_capacity::{ForecastQueue, Reservations};
 use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::commit::staging::StagingArea;
 use crate::config::NodeConfig;
@@ -73,6 +73,7 @@ pub(crate) struct ReplicaHost {
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
     pub(super) step_permits: StepPermits,
     pub(super) write_reservations: Reservations,
+    pub forecast_queue: ForecastQueue,
     /// Each stream that sends a backlog to its standby holds a clone.
     pub(super) backlog_streams: Arc<()>,
     pub query_scheduler: Arc<QueryScheduler>,
@@ -131,6 +132,7 @@ impl ReplicaHost {
             unflushed_totals: Arc::default(),
             step_permits: StepPermits::new(context.config.max_unflushed_bytes),
             write_reservations: Reservations::default(),
+            forecast_queue: ForecastQueue::new(context.runtime.clone()),
             backlog_streams: Arc::default(),
             query_scheduler: QueryScheduler::new(context.runtime.clone()),
             export_permits: Semaphore::new(MAX_PENDING_EXPORT_PAGES),

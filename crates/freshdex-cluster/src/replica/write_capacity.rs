@@ -2,6 +2,7 @@
 //!
 //! Both requests need cluster version 5. Neither affects the outcome of a batch, so a lost one costs only a reservation.
 
+mod forecast_queue;
 mod rows;
 
 use std::collections::BTreeMap;
@@ -11,13 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshdex_core::schema::history::SchemaVersion;
 use freshdex_core::{Error, Result, Timestamp};
-use freshdex_runtime::{Pool, Time, contain_panic};
+use freshdex_runtime::{Time, contain_panic};
 use freshdex_shard::WriteCost;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::rows::RowUse;
-use self::rows::{EndedWrites, RowUses};
+pub(crate) use self::forecast_queue::ForecastQueue;
+use self::rows::{EndedWrites, RowUses, WaitingWrites};
+pub(crate) use self::rows::{Priority, RowUse};
 use super::ReplicaHost;
 use crate::NodeConfig;
 use crate::catalog::ShardKey;
@@ -34,7 +36,12 @@ const PLAIN_OUTPUT_FACTOR: u64 = 8;
 const LARGEST_WRITE_FACTOR: u64 = 2;
 /// After this time, the measured heap and the size of the memtables include an applied write.
 const RELEASE_DELAY: Duration = Duration::from_millis(250);
-/// A gateway has ended a write after this many write timeouts.
+/// A reservation ends unless its gateway renews it within this time, in which a write that it has sent is usually applied.
+const LEASE_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A write with a row conflict keeps its precedence for at least this long after each attempt.
+const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A gateway has ended a forecast after this many write timeouts.
 const EXPIRY_TIMEOUT_COUNT: u32 = 4;
 
 fn compute_free_heap_bytes(config: &NodeConfig, heap_bytes: u64) -> f64 {
@@ -98,6 +105,7 @@ impl Request for ForecastRequest {
 
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<ForecastReply> {
         let max_output_bytes = compute_max_output(&host.config, self.logged_bytes);
+        let index_id = self.parts.first().map_or(0, |(key, _)| key.index_id);
         let mut parts = Vec::new();
         for (key, encoded) in self.parts {
             let (storage, index) = (host.find_storage(key)?, host.find_index(key)?.index);
@@ -133,9 +141,11 @@ impl Request for ForecastRequest {
             }
             Ok(replies)
         };
-        let job = || contain_panic(forecast_parts).map_err(Error::internal);
+        let job = || contain_panic(forecast_parts).map_err(Error::internal)?;
         Ok(ForecastReply {
-            parts: host.runtime.run_job(Pool::Query, job).await??,
+            parts: (host.forecast_queue)
+                .run_forecast(index_id, host.config.write_timeout, job)
+                .await?,
             max_output_bytes,
         })
     }
@@ -156,6 +166,7 @@ pub(crate) struct Demand {
     pub rows: RowUses,
     /// The time since the start of the forecast.
     pub forecast_age: Duration,
+    pub priority: Priority,
 }
 
 #[derive(Default)]
@@ -163,6 +174,7 @@ pub(super) struct ReservationState {
     /// By their random ids, each with its expiry time.
     demands: BTreeMap<u64, (Demand, Time)>,
     ended_writes: EndedWrites,
+    waiting_writes: WaitingWrites,
 }
 
 pub(super) type Reservations = Mutex<ReservationState>;
@@ -174,6 +186,8 @@ pub(crate) enum CapacityRequest {
     Release(u64),
     /// The write has not been sent.
     Cancel(u64),
+    /// The write is still in flight.
+    Renew(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -200,32 +214,52 @@ impl Request for CapacityRequest {
         let ReservationState {
             demands,
             ended_writes,
+            waiting_writes,
         } = &mut *state;
         let lifetime = host.config.write_timeout * EXPIRY_TIMEOUT_COUNT;
-        demands.retain(|_, (_, expiry_time)| *expiry_time > now);
+        // A late renewal counts unless another request has found the reservation expired.
+        if !matches!(self, Self::Renew(_)) {
+            for (_, (demand, _)) in
+                demands.extract_if(.., |_, (_, expiry_time)| *expiry_time <= now)
+            {
+                ended_writes.record_write(now, demand.rows);
+            }
+        }
         ended_writes.forget_writes(now, lifetime);
+        waiting_writes.forget_writes(now);
         match self {
             Self::Reserve(id, demand) => {
                 let others = demands.values().map(|(other, _)| other);
                 if let Some(refusal) = host.find_refusal(&demand, others.clone()) {
                     return Ok(refusal);
                 }
-                let running_writes = others.map(|other| &other.rows);
+                let running_writes = others
+                    .map(|other| &other.rows)
+                    .chain(waiting_writes.list_earlier_writes(demand.priority));
                 let forecast_time = now.saturating_sub(demand.forecast_age);
-                if let Some(key) =
-                    ended_writes.find_conflict(&demand.rows, forecast_time, running_writes)
-                {
-                    return Ok(CapacityReply::RowConflict(key.to_owned()));
+                let conflict =
+                    ended_writes.find_conflict(&demand.rows, forecast_time, running_writes);
+                if let Some(key) = conflict.map(str::to_owned) {
+                    // The next attempt follows another forecast.
+                    let timeout = (MIN_RETRY_TIMEOUT + 2 * demand.forecast_age).min(LEASE_DURATION);
+                    waiting_writes.record_write(demand.priority, demand.rows, now + timeout);
+                    return Ok(CapacityReply::RowConflict(key));
                 }
-                demands.insert(id, (demand, now + lifetime));
+                demands.insert(id, (demand, now + LEASE_DURATION));
             }
             Self::Release(id) => {
                 if let Some((demand, expiry_time)) = demands.get_mut(&id) {
                     *expiry_time = now + RELEASE_DELAY;
+                    waiting_writes.remove_write(demand.priority);
                     ended_writes.record_write(now, std::mem::take(&mut demand.rows));
                 }
             }
             Self::Cancel(id) => drop(demands.remove(&id)),
+            Self::Renew(id) => {
+                if let Some((_, expiry_time)) = demands.get_mut(&id) {
+                    *expiry_time = now + LEASE_DURATION;
+                }
+            }
         }
         Ok(CapacityReply::Granted)
     }

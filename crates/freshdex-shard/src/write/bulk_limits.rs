@@ -9,12 +9,25 @@ use freshdex_core::batch_header::{BatchHeader, BulkRange};
 use freshdex_core::operation::{Operation, OperationKind};
 
 use super::forecast::WriteCost;
+use crate::layout::MAX_SMALL_GROUP_BYTES;
 
 /// Even an operation without a forecast may cost this multiple of its size, plus the rewrite of its row's small groups.
 const FREE_FACTOR: u64 = 64;
 const FREE_BYTES_PER_OPERATION: u64 = 8 << 10;
 /// A bulk stays exempt up to this multiple of its forecast.
 const FORECAST_FACTOR: u64 = 3;
+
+fn compute_allowance(operation: &Operation<'_>) -> u64 {
+    FREE_FACTOR * operation.count_logged_bytes() as u64 + FREE_BYTES_PER_OPERATION
+}
+
+impl WriteCost {
+    /// Returns whether the rewrite of a small group for each member of `patch` can count toward the end of an exemption.
+    pub fn may_exceed_allowance(patch: &Operation<'_>) -> bool {
+        let member_count = patch.members.clone().map_while(Result::ok).count();
+        (member_count * MAX_SMALL_GROUP_BYTES) as u64 > compute_allowance(patch)
+    }
+}
 
 pub struct BulkLimits {
     /// In descending order, from the current operation on.
@@ -82,8 +95,6 @@ impl BulkLimits {
                 return;
             }
         }
-        let logged_bytes = operation.count_logged_bytes() as u64;
-        let allowance_bytes = FREE_FACTOR * logged_bytes + FREE_BYTES_PER_OPERATION;
-        self.used += cost.subtract_allowance(allowance_bytes);
+        self.used += cost.subtract_allowance(compute_allowance(operation));
     }
 }

@@ -5,6 +5,7 @@
 //! counts. No result of an operation is computed from it, so it may change without a new semantics version.
 
 mod changed_row;
+mod composite_index;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, AddAssign};
@@ -25,6 +26,7 @@ use freshdex_script::ScriptCall;
 use serde::{Deserialize, Serialize};
 
 use self::changed_row::{ChangedRow, GroupRewrites, PatchRun, RowChanges, open_row};
+use self::composite_index::{count_first_values, measure_composite_entries};
 use super::extension::{READ_BYTES_PER_WRITTEN_BYTE, exceeds_value_limit, measure_detail};
 use super::patch::is_small_patch;
 use super::value_meter::{ATTRIBUTE_VALUE_BYTES, ValueMeter};
@@ -478,6 +480,11 @@ impl Forecaster {
                     let (run, rewrites) = (&mut changes.run, &mut changes.rewrites);
                     measure_kept_values(&mut self.meter, &mut row, &members, run, rewrites)?
                         + measure_due_rewrites(&mut row, &members, rewrites)?
+                        + measure_composite_entries(
+                            &mut row,
+                            &members,
+                            &changes.first_value_counts,
+                        )?
                 }
             };
             cost.work_bytes += cost.output_bytes / 2;
@@ -500,6 +507,8 @@ impl Forecaster {
             || (is_patch && !matches!(members[..], [(_, SourceValue::String(_))]));
         let reads_old_values = is_patch
             && (changes.is_read_later || (is_first_large_patch && changes.has_later_operation));
+        let first_value_counts = (changes.has_later_operation)
+            .then(|| count_first_values(evaluator.schema, snapshot.get_layout(), &members));
         let (mut new_members, mut is_removal, mut growth_bytes) = (Vec::new(), !is_patch, 0);
         for (name, mut value) in members {
             let key = evaluator.get_member_key(name);
@@ -533,6 +542,10 @@ impl Forecaster {
                 has_later_operation: changes.has_later_operation,
                 ..RowChanges::default()
             };
+        }
+        for (field_id, value_count) in first_value_counts.into_iter().flatten() {
+            let max_count = changes.first_value_counts.entry(field_id).or_default();
+            *max_count = value_count.max(*max_count);
         }
         changes.growth_bytes += script.map_or(0, |_| growth_bytes);
         for (key, encoded) in new_members {

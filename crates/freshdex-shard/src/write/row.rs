@@ -21,7 +21,7 @@ use crate::stored::DeltaHeader;
 use crate::{Cell, IndexKey, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
 
 /// What an entry of an attribute index counts as in [`RowWriter::commit_row`], whatever its size in memory.
-const INDEX_ENTRY_BYTES: usize = 32;
+pub(super) const INDEX_ENTRY_BYTES: usize = 32;
 
 /// Beyond this, the pending entries are appended before their batch ends.
 const MAX_PENDING_ENTRY_COUNT: usize = 1 << 16;

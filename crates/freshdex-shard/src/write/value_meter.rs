@@ -102,6 +102,16 @@ impl ValueMeter {
     }
 }
 
+/// Returns how many values the field `field_id` takes from the `value` of a member.
+pub(super) fn count_field_values(
+    schema: &Schema,
+    (member_id, value): (MemberId, SourceValue<'_>),
+    field_id: FieldId,
+) -> usize {
+    let values = extract_values(schema, member_id, value).unwrap_or_default();
+    values.iter().filter(|value| value.0 == field_id).count()
+}
+
 /// Returns `None` if the values exceed the limit of a document, which fails their operation. A stored or restored value
 /// may not fit all fields of its member.
 fn extract_values<'a>(

@@ -1,6 +1,6 @@
 //! Divides a request's operations into those whose size bounds their cost, documents to analyze, and those for the owners.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use freshdex_core::operation::{
 use freshdex_core::schema::{FieldInput, FieldKind, MemberId};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::is_object;
-use freshdex_core::{Schema, ShardId};
+use freshdex_core::{FieldId, Schema, ShardId};
 use freshdex_shard::WriteCost;
 
 use crate::replica::write_capacity::RowUse;
@@ -143,6 +143,20 @@ impl<'a> Classifier<'a> {
                         is_object(value) || matches!(name, MemberName::Mapped(id) if is_shared(id))
                     }))
     }
+
+    /// Returns whether `patch` can cost more than its allowance although its shard has no large row: it rewrites many
+    /// groups, or an entry of the sort index for each value of the first sort field.
+    fn may_exceed_allowance(&self, patch: &Operation<'_>) -> bool {
+        let changes_field = |&field_id: &FieldId| {
+            (patch.members.clone().map_while(Result::ok)).any(|(name, _)| match name {
+                MemberName::Mapped(id) => (self.schema.members[usize::from(id)].inputs.iter())
+                    .any(|input| input.field_id == field_id),
+                _ => false,
+            })
+        };
+        WriteCost::may_exceed_allowance(patch)
+            || self.schema.sort_fields.get(1).is_some_and(changes_field)
+    }
 }
 
 fn is_patch(operation: &Operation<'_>) -> bool {
@@ -169,7 +183,7 @@ pub(in crate::gateway) struct PartForecast {
     pub cost: WriteCost,
     /// The part of the output that is only a bound.
     pub bounded_bytes: u64,
-    /// By key, the rows that [need a reservation](RowUse::needs_reservation).
+    /// By key, the rows that [may conflict](RowUse::may_conflict).
     pub rows: BTreeMap<String, RowUse>,
 }
 
@@ -178,8 +192,7 @@ impl PartForecast {
         for (key, growth_bytes) in row_growths {
             let mut row = self.rows.remove(&key).unwrap_or_default();
             row.growth_bytes = row.growth_bytes.max(growth_bytes);
-            self.rows
-                .extend(row.needs_reservation().then_some((key, row)));
+            self.rows.extend(row.may_conflict().then_some((key, row)));
         }
     }
 }
@@ -232,8 +245,15 @@ impl ForecastPlan {
                     && may_have_large_rows(part.shard_id)
                     && count_patches(part) > WriteCost::FREE_PATCH_COUNT);
             let mut dependent_counts = BTreeMap::<_, u32>::new();
+            let exceeds_free_patches =
+                LazyCell::new(|| count_patches(part) > WriteCost::FREE_PATCH_COUNT);
+            let measures_patch = |patch: &Operation<'_>| {
+                measures_patches
+                    || (classifier.may_exceed_allowance(patch) && *exceeds_free_patches)
+            };
             for (operation, _) in list_operations(part).filter(|_| !is_plain_single) {
-                if measures_patches && is_patch(&operation) || classifier.depends_on_row(&operation)
+                if is_patch(&operation) && measures_patch(&operation)
+                    || classifier.depends_on_row(&operation)
                 {
                     *dependent_counts.entry(operation.key).or_default() += 1;
                 }
@@ -276,7 +296,7 @@ impl ForecastPlan {
             };
             if let Some(earlier) = forecast.rows.get_mut(operation.key) {
                 earlier.growth_bytes = earlier.growth_bytes.max(row.growth_bytes);
-            } else if row.needs_reservation() {
+            } else if row.may_conflict() {
                 forecast.rows.insert(operation.key.to_owned(), row);
             }
             if let Some(&slice_index) = slice_indexes.get(operation.key) {

@@ -1,6 +1,7 @@
 //! Keeps a write from enlarging a row between the forecast and the apply of another write that rewrites it many times.
 //!
 //! Invariant: of two writes that conflict, the one that is applied later has started its forecast after the other one has ended.
+//! Conflicting writes get their reservations in the order of their [`Priority`], so none starves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,9 +10,11 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
-/// A row needs a reservation from either of these on.
+/// A write reserves its rows of a shard from either of these on, however it spreads them over the rows.
 const MIN_DEPENDENT_COUNT: u32 = 16;
 const MIN_GROWTH_BYTES: u64 = 64 << 10;
+/// Apply allows each operation this much output beyond its forecast.
+const MIN_ROW_GROWTH_BYTES: u64 = 8 << 10;
 /// Two writes conflict if the growth of their rows can add more than this to their output.
 const MAX_ERROR_BYTES: u64 = 2 << 20;
 
@@ -24,9 +27,46 @@ pub(crate) struct RowUse {
 }
 
 impl RowUse {
+    /// Returns whether the row is part of its write's reservation, if there is one.
     #[inline]
-    pub(crate) fn needs_reservation(self) -> bool {
-        self.dependent_count >= MIN_DEPENDENT_COUNT || self.growth_bytes >= MIN_GROWTH_BYTES
+    pub(crate) fn may_conflict(self) -> bool {
+        self.dependent_count > 1 || self.growth_bytes >= MIN_ROW_GROWTH_BYTES
+    }
+
+    /// `rows` are those of one write and one shard that [may conflict](Self::may_conflict).
+    pub(crate) fn needs_reservation(rows: impl Iterator<Item = Self>) -> bool {
+        let (mut dependent_count, mut growth_bytes) = (1, 0);
+        for row in rows {
+            dependent_count += row.dependent_count.saturating_sub(1);
+            growth_bytes += row.growth_bytes;
+        }
+        dependent_count >= MIN_DEPENDENT_COUNT || growth_bytes >= MIN_GROWTH_BYTES
+    }
+}
+
+/// The wall clock of a write's first attempt, and a random number. The lowest comes first. All nodes use the same order,
+/// so two writes never wait for each other.
+pub(crate) type Priority = (u64, u64);
+
+/// The writes that have had a conflict and will ask again, each with its rows and its expiry time.
+#[derive(Default)]
+pub(super) struct WaitingWrites(BTreeMap<Priority, (RowUses, Time)>);
+
+impl WaitingWrites {
+    pub(super) fn record_write(&mut self, priority: Priority, rows: RowUses, expiry_time: Time) {
+        self.0.insert(priority, (rows, expiry_time));
+    }
+
+    pub(super) fn remove_write(&mut self, priority: Priority) {
+        self.0.remove(&priority);
+    }
+
+    pub(super) fn forget_writes(&mut self, now: Time) {
+        self.0.retain(|_, (_, expiry_time)| *expiry_time > now);
+    }
+
+    pub(super) fn list_earlier_writes(&self, priority: Priority) -> impl Iterator<Item = &RowUses> {
+        self.0.range(..priority).map(|(_, (rows, _))| rows)
     }
 }
 
@@ -51,7 +91,12 @@ fn find_invalidated_row<'a>(dependent: &'a RowUses, enlarging: &RowUses) -> Opti
 pub(super) struct EndedWrites(VecDeque<(Time, RowUses)>);
 
 impl EndedWrites {
-    pub(super) fn record_write(&mut self, now: Time, rows: RowUses) {
+    pub(super) fn record_write(&mut self, now: Time, mut rows: RowUses) {
+        // Bulks of patches can name many rows that they hardly enlarge.
+        rows.retain(|_, row| {
+            RowUse::needs_reservation([*row].into_iter())
+                || row.growth_bytes >= MIN_ROW_GROWTH_BYTES
+        });
         self.0.extend((!rows.is_empty()).then_some((now, rows)));
     }
 

@@ -9,6 +9,7 @@ use freshdex_core::schema::MemberId;
 use freshdex_core::search::SourceFilter;
 use freshdex_row::{KeyState, MemberMap, RowReader};
 
+use super::composite_index::ValueCounts;
 use crate::Snapshot;
 use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId};
 use crate::read::SourceMember;
@@ -38,6 +39,8 @@ pub struct RowChanges {
     pub has_child_patches: bool,
     /// What scripts have added to the row.
     pub growth_bytes: u64,
+    /// The maximum over the operations.
+    pub first_value_counts: ValueCounts,
 }
 
 /// The large values that consecutive patches of a row have paid for. The shard evaluates such patches at once.

@@ -179,3 +179,28 @@ fn bulk_far_above_its_forecast_cannot_exhaust_the_memory() {
     let results = apply_bulk(&mut shard, &writes, 0, WriteCost::default());
     assert_eq!(results[WRITE_COUNT / 4].status, Overloaded);
 }
+
+#[test]
+fn patches_of_the_second_sort_field_are_whole() {
+    let properties = json!({"stores": {"type": "long"}, "price": {"type": "long"}});
+    let body = json!({"settings": {"sort": {"field": ["stores", "price"]}}, "mappings": {"properties": properties}});
+    let definition =
+        Arc::new(parse_index_definition("items", body.to_string().as_bytes()).unwrap());
+    let create_row = || {
+        Write::new(
+            Index,
+            "0",
+            json!({"stores": Vec::from_iter(0..2000), "price": -1}),
+        )
+    };
+    let create_prices = || create_patches(|number| (0, json!({"price": number})));
+
+    let mut shard = TestShard::with_definition(definition.clone());
+    shard.apply_writes(&[create_row()]);
+    let same_prices = create_patches(|number| (0, json!({"price": -1, "stock": number})));
+    assert!(forecast_writes(&shard, &same_prices).output_bytes < 1 << 20);
+    check_bulk(shard, &create_prices());
+
+    let writes = Vec::from_iter([create_row()].into_iter().chain(create_prices()));
+    check_bulk(TestShard::with_definition(definition), &writes);
+}
