@@ -8,4 +8,5 @@
 - **Rejected:** asking only shards whose first sort field has several values in some row. The gateway would trust that answer for a second, in which one row can gain thousands of values.
 - **Test:** `test_sort_index_bulks.py`, `test_patches_of_many_groups.py` and `patches_of_the_second_sort_field_are_whole`.
 - **Cost:** every bulk with over 16 patches for a shard has its patches of the second sort field forecast, which takes a call to the owner and its CPU time. The price patches of the reference workload are such patches.
+  In one run each of `bench --profile attributes` at 40,000 writes/s, with development builds on a loaded machine, the nodes' CPU time rose by 44% and the p99 from 123 to 160 ms.
   A bulk whose entries exceed a node's capacity gets 413, as that of the test does.
