@@ -269,7 +269,7 @@ fn read_members(
             read_source_value(reader, |value| {
                 check_unmapped_values(&name, value)?;
                 if schema.pending_mapping.is_some() && semantics >= SemanticsVersion::V5 {
-                    check_pending_dotted_key(schema, &name, value)?;
+                    check_pending_dotted_key(schema, &name, value, semantics)?;
                 }
                 encoder.push_member(MemberName::Unmapped(&name), value);
                 Ok(())

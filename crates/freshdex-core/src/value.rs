@@ -513,6 +513,16 @@ fn extract_json_values<'a>(
             )
             .map(|()| false);
         }
+        // As for a scalar, each multi-field and each `copy_to` target has to ignore it too.
+        JsonValue::Object(_)
+            if semantics >= SemanticsVersion::V5
+                && tree.inputs.iter().all(|input| {
+                    input.path.len() == depth
+                        && (schema.get_field(input.field_id).get_options()).ignores_malformed
+                }) =>
+        {
+            return Ok(false);
+        }
         JsonValue::Array(_) | JsonValue::Object(_) => {
             return Err(create_value_error(
                 schema.get_field(first_input.field_id),

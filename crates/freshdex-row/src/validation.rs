@@ -47,9 +47,14 @@ impl Evaluator<'_> {
                 && value != old_value
             {
                 let list_errors = |value| {
-                    list_value_errors(self.schema, member_id, value, usize::MAX, |input| {
-                        self.schema.get_field(input.field_id).kind == FieldKind::GeoPoint
-                    })
+                    list_value_errors(
+                        self.schema,
+                        member_id,
+                        value,
+                        self.semantics,
+                        usize::MAX,
+                        |input| self.schema.get_field(input.field_id).kind == FieldKind::GeoPoint,
+                    )
                 };
                 let old_messages = BTreeSet::from_iter(
                     list_errors(old_value)?

@@ -31,7 +31,7 @@ The fixed ones have cases in `tests/compatibility/combination_cases.py`.
 | A suggester with the name `text` is dropped; `regex` overrides `prefix`; `inner_hits` in a function's filter or a `rescore_query` | [Fixed earlier](search-leads.md) |
 | `suggest: {}` returns hits | Fixed |
 | A phrase whose `slop` spans two values has no highlight | Fixed. The `plain` highlighter has none in OpenSearch either |
-| A dynamic template with a leaf type and `ignore_malformed` refuses an object | Open, and a mapped field does the same. It is a 400 that names the field. Accepting it changes what a logged patch means, and was not attempted. `test_open_malformed_objects.py` is expected to fail |
+| A dynamic template with a leaf type and `ignore_malformed` refuses an object | A mapped field did the same. Fixed: "ignore malformed refuses object" |
 | `query_string` with negations over several indexes | No bug was found: 2,500 random queries on two indexes, one of which lacks the fields, gave OpenSearch's rows. A word without a token is omitted where its field is mapped, and matches nothing elsewhere, so both differ from one index |
 | The JavaScript client's default `helpers.bulk` into `search_as_you_type` throws on a 429 | It belongs to [the admission of bulks](refused-chunk.md), and was not repeated here |
 | OpenSearch omits rows from a nested sort with `track_total_hits: false` | No bug of Freshdex. A comparison on large indexes must set it to `true` |

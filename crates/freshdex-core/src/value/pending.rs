@@ -69,7 +69,8 @@ pub(crate) fn check_with_pending_dotted_keys(
         .retain(|input| !schema.is_pending_input(input));
     let has_unmapped_part =
         extract_member_values(schema, &member, value, semantics, budget, |_, _| {})?;
-    check_pending_values(schema, member_id, value).map_err(create_pending_write_error)?;
+    check_pending_values(schema, member_id, value, semantics)
+        .map_err(create_pending_write_error)?;
     Ok(has_unmapped_part)
 }
 
@@ -79,6 +80,7 @@ pub(crate) fn check_pending_dotted_key(
     schema: &Schema,
     key: &str,
     value: SourceValue<'_>,
+    semantics: SemanticsVersion,
 ) -> Result<()> {
     let Some((member_id, child)) = (key.split_once('.'))
         .and_then(|(parent, child)| Some((schema.find_member(parent)?, child)))
@@ -90,8 +92,13 @@ pub(crate) fn check_pending_dotted_key(
     json.push(b':');
     write_source_json(&mut json, value);
     json.push(b'}');
-    check_pending_values(schema, member_id, SourceValue::Json(decode_text(&json)?))
-        .map_err(create_pending_write_error)
+    check_pending_values(
+        schema,
+        member_id,
+        SourceValue::Json(decode_text(&json)?),
+        semantics,
+    )
+    .map_err(create_pending_write_error)
 }
 
 /// Fails if a pending field refuses a value of a stored member, of which [`super::extract_fitting_values`] would skip it.
@@ -99,8 +106,9 @@ pub fn check_pending_values(
     schema: &Schema,
     member_id: MemberId,
     value: SourceValue<'_>,
+    semantics: SemanticsVersion,
 ) -> Result<()> {
-    let errors = list_value_errors(schema, member_id, value, 1, |input| {
+    let errors = list_value_errors(schema, member_id, value, semantics, 1, |input| {
         schema.is_pending_input(input)
     })?;
     (errors.first()).map_or(Ok(()), |error| {
@@ -113,6 +121,7 @@ pub fn list_value_errors(
     schema: &Schema,
     member_id: MemberId,
     value: SourceValue<'_>,
+    semantics: SemanticsVersion,
     max_count: usize,
     is_selected: impl Fn(&FieldInput) -> bool,
 ) -> Result<Vec<Error>> {
@@ -124,8 +133,9 @@ pub fn list_value_errors(
     let mut json = Vec::new();
     write_source_json(&mut json, value);
     let root = JsonValue::parse_text(decode_text(&json)?)?;
-    let semantics = SemanticsVersion::V4;
-    let mut budget = ValueBudget::new(semantics);
+    // Earlier operations have always been checked with the conversions of `V4`, and all have its budget.
+    let semantics = semantics.max(SemanticsVersion::V4);
+    let mut budget = ValueBudget::new(SemanticsVersion::V4);
     let inputs = inputs.iter().filter(|input| is_selected(input));
     let path_values =
         PathValues::collect_values(&root, inputs.clone().map(|input| &input.path[..]));

@@ -345,7 +345,7 @@ impl<'a> RowChange<'a> {
             *budget = old_budget;
             self.has_invalid_value = true;
             self.needs_repair |= layout.rebuild.is_running
-                && check_pending_values(schema, member_id, value).is_err();
+                && check_pending_values(schema, member_id, value, self.semantics).is_err();
             self.values.truncate(first_index);
             let values =
                 extract_charged_fitting_values(schema, member_id, value, self.semantics, budget)?

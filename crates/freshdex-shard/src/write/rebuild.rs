@@ -210,11 +210,11 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
     let schema = &row.context.definition.schema;
     for &(name, value) in members {
         if let MemberName::Mapped(member_id) = name {
-            check_pending_values(schema, member_id, value)?;
+            check_pending_values(schema, member_id, value, row.context.semantics)?;
         } else if let Some((member_id, Some(child))) = find_mapped_member(schema, name)
             && let Some(object) = row.get_evaluator().create_object(child, value)?
         {
-            check_pending_values(schema, member_id, object)?;
+            check_pending_values(schema, member_id, object, row.context.semantics)?;
         }
     }
     Ok(())
