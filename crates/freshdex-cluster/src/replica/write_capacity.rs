@@ -118,8 +118,8 @@ impl Request for ForecastRequest {
             }
             parts.push((storage.shard.clone(), index.definition, encoded));
         }
-        let forecast_parts = move || -> Result<_> {
-            let (mut replies, mut free_bytes) = (Vec::new(), max_output_bytes);
+        let forecast_parts = move |mut free_bytes| -> Result<_> {
+            let mut replies = Vec::new();
             for (shard, definition, encoded) in parts {
                 let forecast =
                     (shard.forecast_operations(&definition.schema, &encoded, free_bytes))
@@ -141,11 +141,22 @@ impl Request for ForecastRequest {
             }
             Ok(replies)
         };
-        let job = || contain_panic(forecast_parts).map_err(Error::internal)?;
+        let create_job = |limit_bytes: u64| {
+            let forecast_parts = forecast_parts.clone();
+            move || contain_panic(|| forecast_parts(limit_bytes)).map_err(Error::internal)?
+        };
+        let (queue, timeout) = (&host.forecast_queue, host.config.write_timeout);
+        let share_bytes = queue.compute_output_share(max_output_bytes);
+        let mut parts = queue
+            .run_forecast(index_id, timeout, create_job(share_bytes))
+            .await?;
+        if parts.iter().map(|part| part.cost.output_bytes).sum::<u64>() > share_bytes {
+            parts = queue
+                .run_large_forecast(index_id, timeout, create_job(max_output_bytes))
+                .await?;
+        }
         Ok(ForecastReply {
-            parts: (host.forecast_queue)
-                .run_forecast(index_id, host.config.write_timeout, job)
-                .await?,
+            parts,
             max_output_bytes,
         })
     }

@@ -1,0 +1,8 @@
+# An empty cache refuses a bulk whose files take under half of it (open)
+
+- **Found by:** the tester of the fixes to bulks and memory.
+- **Symptom:** a node has an empty cache of 200 MiB. A bulk of 13.6 MB (3,000 rows of unique words, in a `text` field with one multi-field) gets 429: "the write needs 217967624 bytes, and the cache directory of node [node-0] is nearly full".
+  Nothing can free space, so a client that retries a 429 never ends. The same rows are applied in six bulks.
+  [The reservation of the whole output](unreserved-space.md) has caused this, and its journal names the cost: the build before it applies the bulk and then uses 88 MiB of the cache, and 0.3.0 applies it too.
+- **Cause:** `list_demands` reserves the forecast size of the memtables as disk space, here 2.4 times that of the files. `find_refusal` answers with a shortage, and so 429, also if the demand exceeds the empty cache, where the limit of memory answers 413.
+- **Test:** `test_open_disk_demand_exceeds_flush.py`.
