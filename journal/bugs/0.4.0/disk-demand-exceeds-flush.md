@@ -5,4 +5,5 @@
   Nothing can free space, so a client that retries a 429 never ends. The same rows are applied in six bulks.
   [The reservation of the whole output](unreserved-space.md) has caused this, and its journal names the cost: the build before it applies the bulk and then uses 88 MiB of the cache, and 0.3.0 applies it too.
 - **Cause:** `list_demands` reserves the forecast size of the memtables as disk space, here 2.4 times that of the files. `find_refusal` answers with a shortage, and so 429, also if the demand exceeds the empty cache, where the limit of memory answers 413.
+- **Not tried:** a fix must estimate the files both in the forecast and in `DiskUsage::unflushed_bytes`. With only the first, the admitted bulk would make the node refuse all writes until its flush.
 - **Test:** `test_open_disk_demand_exceeds_flush.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `ForecastRequest` in replica/write_capacity.rs runs a whole forecast as one job of `Pool::Query`, which has a thread per two cores. The jobs of all indexes wait in that queue, without a timeout, and one runs until `MAX_WORK_BYTES`. `Classifier::depends_on_row` requires a forecast for every bulk with a patch once its index has gained a field.
 - **Fix:** forecasts have threads of their own (`replica/write_capacity/forecast_queue.rs`), also the gateway's analysis of documents. An index gets one per two cores, and the node twice as many plus two. A forecast that has not started after the write timeout gets 429, and one whose caller has left is dropped.
 - **Test:** `test_forecast_isolation.py`. No test covers the timeout.
-- **Cost:** up to four times as many forecasts hold memory at once. Four indexes with expensive bulks can still occupy all threads, and three on a node of more than two cores.
+- **Cost:** forecasts with a [large output](concurrent-forecasts.md) still wait for each other. Four indexes with expensive bulks can still occupy all threads, and three on a node of more than two cores.
