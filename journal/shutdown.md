@@ -66,5 +66,5 @@ its client's.
 Each ran 100 times, four at once, at a load average of 130-270 on 32 cores. `single_node_answers_marked_reads_until_the_store_returns` never failed.
 
 `stopping_node_answers_request_on_every_pooled_connection` failed twice in the same half minute, with a 503 for its requests 41 and 57. Both runs ended 24-26 s after the drain.
-Its 60 sequential writes had outlasted the node's documented limit of 20 s, so the node was right. The test now starts a write every 50 ms without waiting for the previous one, and still requires 201 for each.
-That version passed 100 of 100 runs at a load average of 90-150. Another test covers a request that outlasts the quiet period.
+Its 60 sequential writes had outlasted the node's documented limit of 20 s, so the node was right. A version that started a write every 50 ms without waiting for the previous one passed 100 of 100 runs at a load average of 90-150.
+A second reader found it less strict, because it left no time without a running request. The test is now sequential as before for 10 s, and then sends any remaining writes together. Each must get 201.

@@ -436,8 +436,8 @@ fn translate_escape(characters: &mut Chars<'_>, output: &mut String) -> Result<(
     let character = characters.next().ok_or(INVALID_PATTERN)?;
     let members = match character.to_ascii_lowercase() {
         'd' => "0-9",
-        // Unlike the POSIX class, it lacks U+000B.
-        's' => r"\t\n\f\r ",
+        // Unlike the POSIX class, it lacks U+000B and U+000C.
+        's' => r"\t\n\r ",
         'w' => "0-9A-Za-z_",
         'a'..='z' => return Err(INVALID_PATTERN),
         _ => {
@@ -489,7 +489,7 @@ mod tests {
             ("a||b", "|b", "b"),
             ("b(|a)", "b|a", "b"),
             ("(a|))()", ")", ""),
-            (r"\s\S", "\x0c\x0b", "\x0b\x0b"),
+            (r"\s\S\S", "\r\x0b\x0c", "\x0c\x0b\x0b"),
         ] {
             let regex = compile_pattern(pattern).unwrap();
             assert!(

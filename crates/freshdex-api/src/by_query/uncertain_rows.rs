@@ -47,7 +47,8 @@ pub async fn check_uncertain_rows(
     }
     let mut field_ids = BTreeSet::new();
     let bound_clause = &mut |clause: &Query| {
-        bound_zero_clause(clause).inspect(|_| field_ids.extend(clause.find_field()))
+        (bound_zero_clause(clause).inspect(|_| field_ids.extend(clause.find_field())))
+            .or_else(|| bound_script_clause(clause))
     };
     if let Some(query) = create_uncertain_query(query, bound_clause) {
         for field_id in field_ids {
@@ -193,6 +194,18 @@ fn bound_zero_clause(clause: &Query) -> Option<[Query; 2]> {
         _ => return None,
     }
     Some([narrower, wider].map(|form| form.unwrap_or_else(|| clause.clone())))
+}
+
+/// A script must not run on the rows of a wider form, which its guard excludes.
+fn bound_script_clause(clause: &Query) -> Option<[Query; 2]> {
+    match clause {
+        Query::Script(_) => Some([Query::MatchNone, Query::MatchAll]),
+        Query::ScriptScore { query, .. } => Some([(); 2].map(|()| Query::ConstantScore {
+            filter: query.clone(),
+            score: 1.0,
+        })),
+        _ => None,
+    }
 }
 
 /// A shard chooses the expansions among its own terms, and scores by its own statistics.

@@ -86,7 +86,8 @@ impl Coordinator {
     }
 
     /// Returns each index that gets the writes to one of `aliases` until the indexes with `new_names` have that alias too.
-    /// The result is the same afterward. An index with `is_write_index` keeps its role unless a request names it.
+    /// If they have it already, the request may be a repetition, and any other index of that alias may have got its writes.
+    /// An index with `is_write_index` keeps its role unless a request names it.
     fn list_implicit_write_indexes<'a>(
         &self,
         aliases: impl Iterator<Item = &'a String>,
@@ -96,19 +97,23 @@ impl Coordinator {
         if holders.is_empty() {
             return Vec::new();
         }
-        let indexes = self.state.list_named_indexes();
-        for index in indexes.filter(|index| !new_names.contains(&index.definition.name)) {
+        let mut repeated_aliases = BTreeSet::new();
+        for index in self.state.list_named_indexes() {
             for (name, alias) in &index.definition.aliases {
-                if let Some(holders) = holders.get_mut(name) {
-                    holders.push((index.id, alias.is_write_index));
+                match holders.get_mut(name) {
+                    Some(_) if new_names.contains(&index.definition.name) => {
+                        _ = repeated_aliases.insert(name)
+                    }
+                    Some(holders) => holders.push((index.id, alias.is_write_index)),
+                    None => {}
                 }
             }
         }
-        let find_write_index = |holders: Vec<_>| match holders[..] {
-            [(index_id, None)] => Some(index_id),
-            _ => None,
-        };
-        holders.into_values().filter_map(find_write_index).collect()
+        (holders.into_iter())
+            .filter(|(name, holders)| holders.len() == 1 || repeated_aliases.contains(name))
+            .flat_map(|(_, holders)| holders)
+            .filter_map(|(index_id, is_write_index)| is_write_index.is_none().then_some(index_id))
+            .collect()
     }
 
     pub(super) fn find_named_index(&self, name: &str) -> Result<Index> {

@@ -8,6 +8,10 @@ use freshdex_runtime::Time;
 
 /// The wall clock must gain this much on the monotonic clock in one step before the cluster clock follows it.
 const MIN_WALL_STEP_MICROS: i64 = 100_000;
+/// The most that one step adds: the longest history. The steps of all nodes add up, and a wrong clock's can span decades.
+const MAX_WALL_STEP_MICROS: i64 = 35 * 24 * 3600 * 1_000_000;
+/// No step moves the clock beyond this reading, which is half of the range of a timestamp.
+const MAX_FOLLOWED_MICROS: i64 = 1 << 53;
 
 #[derive(Default)]
 pub(crate) struct ClusterClock {
@@ -40,7 +44,10 @@ impl ClusterClock {
         let step_micros = current - self.wall_offset_micros.replace(current).unwrap_or(current);
         let is_counted = counts_stops && (step_micros > 0 || counts_backward_steps);
         if is_counted && step_micros.abs() >= MIN_WALL_STEP_MICROS {
-            self.offset_micros += step_micros.abs();
+            let remaining_micros =
+                MAX_FOLLOWED_MICROS - (now.as_micros() as i64 + self.offset_micros);
+            self.offset_micros +=
+                (step_micros.abs()).min(remaining_micros.clamp(0, MAX_WALL_STEP_MICROS));
         }
     }
 
@@ -57,6 +64,19 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn steps_of_the_wall_clock_add_a_limited_time_each_and_in_all() {
+        let (mut clock, now) = (ClusterClock::default(), Duration::ZERO);
+        let mut readings = (0..5000).map(|step| {
+            clock.follow_wall_clock(now, (step % 2) << 52, true, true);
+            clock.read_micros(now) as i64
+        });
+        assert_eq!(readings.nth(2), Some(2 * MAX_WALL_STEP_MICROS));
+        assert!(
+            (MAX_FOLLOWED_MICROS..MAX_FOLLOWED_MICROS + 5000).contains(&readings.last().unwrap())
+        );
+    }
 
     #[test]
     fn reading_exceeds_observed_values_and_advances_with_time() {

@@ -146,7 +146,7 @@ impl Script {
 struct Compiler<'a> {
     script: Script,
     kind: ScriptKind,
-    /// Whether an assignment to a variable of a boxed type fails for another number, instead of converting it.
+    /// Whether an assignment of a source's value to a variable of a boxed type fails for another number, instead of converting it.
     checks_boxed_types: bool,
     functions: &'a [Function<'a>],
     /// `Some` within a function or a lambda.
@@ -212,9 +212,11 @@ impl<'a> Compiler<'a> {
         (self.script.code).extend(join_branches(Instruction::JumpIfNull, code, &[]));
     }
 
-    /// Converts the value on the stack for a variable of type `declared`.
-    fn emit_assignment_conversion(&mut self, declared: Type) {
-        let is_boxed = declared > Type::Def;
+    /// Converts the result of `value`, which is on the stack, for a variable of type `declared`.
+    ///
+    /// Painless widens a number for a boxed type, unless a dynamic access such as one of the source has returned it.
+    fn emit_assignment_conversion(&mut self, declared: Type, value: Option<&Expression<'_>>) {
+        let is_boxed = declared > Type::Def && value.is_some_and(is_source_access);
         self.script.assigns_boxed_variable |= is_boxed;
         match is_boxed && self.checks_boxed_types {
             true => encode_instruction(&mut self.script.code, Instruction::Convert(declared)),
@@ -350,7 +352,7 @@ impl<'a> Compiler<'a> {
             (None, _) if declared <= Type::Double => self.emit_instruction(Instruction::Int(0)),
             (None, _) => self.emit_instruction(Instruction::Null),
         }
-        self.emit_assignment_conversion(declared);
+        self.emit_assignment_conversion(declared, value);
         let slot = self.declare_local(name, declared)?;
         self.emit_instruction(Instruction::StoreLocal(slot));
         Ok(())
@@ -688,7 +690,8 @@ impl<'a> Compiler<'a> {
             }
         }
         self.compile_new_value(assignment, Declared)?;
-        self.emit_assignment_conversion(declared);
+        let value = assignment.operator.is_none().then_some(&assignment.value);
+        self.emit_assignment_conversion(declared, value);
         self.emit_instruction(Instruction::StoreLocal(slot));
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::Pop);
@@ -709,6 +712,17 @@ impl<'a> Compiler<'a> {
         self.emit_instruction(Instruction::Compound(operator));
         Ok(Type::Def)
     }
+}
+
+/// Returns whether `expression` reads a value below a member of `ctx`, without a call or `?.`.
+fn is_source_access(expression: &Expression<'_>) -> bool {
+    let Expression::Access(base, suffixes) = expression else {
+        return false;
+    };
+    matches!(**base, Expression::Variable("ctx"))
+        && suffixes.len() > 1
+        && (suffixes.iter())
+            .all(|suffix| matches!(suffix.selector, Selector::Key(_)) && !suffix.is_null_safe)
 }
 
 fn has_side_effect(expression: &Expression<'_>) -> bool {

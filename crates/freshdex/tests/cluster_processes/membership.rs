@@ -175,12 +175,17 @@ async fn stopping_node_answers_request_on_every_pooled_connection() -> Result<()
     while TcpStream::connect(address).await.is_ok() {
         tokio::time::sleep(REQUEST_INTERVAL).await;
     }
-    // No write waits for the previous one, so a slow store cannot stretch them beyond the node's limit of 20 s.
-    let writes = pool.iter_mut().enumerate().map(async |(id, socket)| {
-        tokio::time::sleep(REQUEST_INTERVAL * (id as u32 + 1)).await;
-        send_last_write(socket, id).await
-    });
-    let responses = futures::future::try_join_all(writes).await?;
+    // A slow store must not stretch the writes beyond the node's limit of 20 s, so those that remain are sent together.
+    let sequence_end = tokio::time::Instant::now() + Duration::from_secs(10);
+    let (mut sockets, mut responses) = (pool.iter_mut().enumerate(), Vec::new());
+    while tokio::time::Instant::now() < sequence_end
+        && let Some((id, socket)) = sockets.next()
+    {
+        tokio::time::sleep(REQUEST_INTERVAL).await;
+        responses.push(send_last_write(socket, id).await?);
+    }
+    let writes = sockets.map(|(id, socket)| send_last_write(socket, id));
+    responses.extend(futures::future::try_join_all(writes).await?);
     for (id, response) in responses.iter().enumerate() {
         assert!(
             response.starts_with("HTTP/1.1 201"),
