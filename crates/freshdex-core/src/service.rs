@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -59,6 +59,8 @@ pub struct WriteOrigin {
     pub is_disconnected: Arc<AtomicBool>,
     /// About the size of the request's concurrent batches for other indexes.
     pub other_batch_bytes: usize,
+    /// Receives the commit timestamp of a successful write with deletes, for [`Service::renew_delete_lease`].
+    pub delete_timestamp: Option<Arc<OnceLock<Timestamp>>>,
 }
 
 /// The members of the cluster at one revision of its state.
@@ -175,6 +177,7 @@ pub trait Service: Send + Sync + 'static {
         &self,
         _index: &Index,
         _shard_ids: Vec<ShardId>,
+        _commit_timestamp: Option<Timestamp>,
         _write_age: Duration,
     ) -> Result<()> {
         Ok(())

@@ -3,18 +3,19 @@
 //! Invariants: a bulk sends at most one batch to an index. Once it has sent one, no error fails the other batches' items.
 
 use std::borrow::Cow;
-use std::pin::Pin;
-use std::sync::Arc;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
-use freshdex_core::Error;
 use freshdex_core::catalog::Access;
 use freshdex_core::json::decode_text;
 use freshdex_core::operation::{OperationResult, OperationStatus};
 use freshdex_core::service::{
     Index, IndexId, ShardOperations, WriteOrigin, list_shards_with_deletes,
 };
+use freshdex_core::{Error, Timestamp};
+use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::join_all;
 use http::StatusCode;
 
@@ -32,7 +33,7 @@ use crate::scheduler::defer_completion;
 use crate::state::Api;
 use crate::write::{
     Action, ActionMetadata, Batch, BatchResult, Bulk, ItemDecisions, PendingDeletes,
-    ResponseFormat, Target, list_returned_fields, renew_delete_leases,
+    ResponseFormat, Target, list_returned_fields, renew_delete_leases, run_with_renewals,
 };
 
 /// Writing one item of a response takes as long as parsing about this many bytes.
@@ -77,6 +78,17 @@ pub async fn check_write_prefix(
 
 pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let api = request.api;
+    let (delete_sender, committed_deletes) = unbounded();
+    let commit = pin!(commit_bulk(request, &delete_sender));
+    run_with_renewals(&*api.service, committed_deletes, commit).await
+}
+
+/// Sends the deletes of each committed batch to `delete_sender`.
+async fn commit_bulk(
+    request: &mut Request<'_>,
+    delete_sender: &UnboundedSender<PendingDeletes>,
+) -> Result<Response, ApiError> {
+    let api = request.api;
     let start_time = request.start_time;
     let format = ResponseFormat::new(
         parse_is_refresh_forced(request)?,
@@ -106,7 +118,11 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         }
         let commits = batches.iter_mut().zip(indexes).map(async |(batch, index)| {
             let batch_bytes = body.len() * batch.get_item_count() / item_count;
-            send_batch(request, &index?, batch, batch_bytes, Some(&parsed_body)).await
+            let result = send_batch(request, &index?, batch, batch_bytes, Some(&parsed_body)).await;
+            if let Some(deletes) = &batch.pending_deletes {
+                _ = delete_sender.unbounded_send(deletes.clone());
+            }
+            result
         });
         results.extend(join_all(commits).await);
         if !results.iter().any(is_outdated) || !lookup.start_repetition() {
@@ -414,13 +430,21 @@ async fn send_batch(
     }
     let start_time = Instant::now();
     let shard_ids = Vec::from_iter(shards.iter().map(|shard| shard.shard_id));
+    let delete_timestamp = parsed_body.map(|_| Arc::new(OnceLock::new()));
     let results = match parsed_body {
-        None => send_operations(request, index, shards, 0).await?,
+        None => send_operations(request, index, shards, 0, None).await?,
         Some(body) => {
             let other_batch_bytes = body.get_size_bytes().saturating_sub(body_bytes);
-            let shards = &shards;
+            let (shards, timestamp) = (&shards, delete_timestamp.as_ref());
             let send_shards = |index| async move {
-                send_operations(request, &index, shards.clone(), other_batch_bytes).await
+                send_operations(
+                    request,
+                    &index,
+                    shards.clone(),
+                    other_batch_bytes,
+                    timestamp,
+                )
+                .await
             };
             Box::pin(run_until_current(
                 request.api,
@@ -435,6 +459,7 @@ async fn send_batch(
     batch.pending_deletes = (!shard_ids.is_empty()).then(|| PendingDeletes {
         index: index.clone(),
         shard_ids,
+        commit_timestamp: delete_timestamp.and_then(|timestamp| timestamp.get().copied()),
         start_time,
         grant_time: Instant::now(),
     });
@@ -512,6 +537,7 @@ async fn send_operations(
     index: &Index,
     shards: Vec<ShardOperations>,
     other_batch_bytes: usize,
+    delete_timestamp: Option<&Arc<OnceLock<Timestamp>>>,
 ) -> BatchResult {
     // A bulk can be sent again with a later definition than the prepared one.
     check_write_block(request.api, index).await?;
@@ -519,6 +545,7 @@ async fn send_operations(
         request_age: request.start_time.elapsed(),
         is_disconnected: request.is_disconnected.clone(),
         other_batch_bytes,
+        delete_timestamp: delete_timestamp.cloned(),
     };
     let mut write = request
         .api

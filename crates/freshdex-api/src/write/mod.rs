@@ -19,7 +19,7 @@ pub use bulk::{Bulk, parse_bulk};
 pub use decisions::ItemDecisions;
 pub use dry_run::StoredRows;
 pub use new_fields::list_returned_fields;
-pub use pending_deletes::{PendingDeletes, renew_delete_leases};
+pub use pending_deletes::{PendingDeletes, renew_delete_leases, run_with_renewals};
 pub use response::{BatchResult, ResponseFormat};
 pub use row_request::RowRequest;
 pub use script::InlineScript;

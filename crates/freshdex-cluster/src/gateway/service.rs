@@ -145,6 +145,7 @@ impl Gateway {
         let (arrival_time, request_age) = (self.runtime.get_time(), origin.request_age);
         let round = self.commit_confirmation.request_round();
         let shard_ids = Vec::from_iter(operations.iter().flatten().map(|shard| shard.shard_id));
+        let delete_timestamp = origin.delete_timestamp.take();
         let mut request = WriteRequest {
             index_id: index.id,
             definition_version: index.definition.version,
@@ -182,6 +183,7 @@ impl Gateway {
             ))
         })?;
         let shard_ids = list_shards_with_deletes(shard_ids, &reply.results);
+        let delete_timestamp = delete_timestamp.filter(|_| !shard_ids.is_empty());
         let lease = DeleteLease::new(
             index,
             shard_ids,
@@ -190,6 +192,9 @@ impl Gateway {
         );
         let confirmation = self.confirm_commit(index, round, reply.send_time);
         Box::pin(self.run_with_lease(lease, confirmation)).await?;
+        if let Some(timestamp) = delete_timestamp {
+            _ = timestamp.set(reply.commit_timestamp);
+        }
         Ok(reply)
     }
 
@@ -406,10 +411,11 @@ impl Service for Gateway {
         &self,
         index: &Index,
         shard_ids: Vec<ShardId>,
+        commit_timestamp: Option<Timestamp>,
         write_age: Duration,
     ) -> Result<()> {
         let send_time = self.runtime.get_time().saturating_sub(write_age);
-        let lease = DeleteLease::new(index, shard_ids, None, send_time);
+        let lease = DeleteLease::new(index, shard_ids, commit_timestamp, send_time);
         self.run_with_lease(lease, async { Ok(()) }).await
     }
 
