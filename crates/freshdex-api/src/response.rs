@@ -14,6 +14,8 @@ use crate::response_budget::estimate_tree_bytes;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
 
+pub type SendCallback = Box<dyn FnOnce() + Send + Sync>;
+
 pub struct Response {
     pub status: StatusCode,
     pub content_type: &'static str,
@@ -26,6 +28,8 @@ pub struct Response {
     pub advanced_scroll_id: Option<ContextId>,
     /// Whether the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
     pub has_scroll_hits: bool,
+    /// Runs once the whole response is written to the socket, and is dropped otherwise.
+    pub on_sent: Option<SendCallback>,
 }
 
 pub fn create_response(
@@ -41,6 +45,7 @@ pub fn create_response(
         is_reserved: false,
         advanced_scroll_id: None,
         has_scroll_hits: false,
+        on_sent: None,
     }
 }
 

@@ -211,7 +211,8 @@ impl Worker {
             };
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
-            let response = result.unwrap_or_else(|error| error.to_response());
+            let mut response = result.unwrap_or_else(|error| error.to_response());
+            let on_sent = response.on_sent.take();
             let scroll_id = (response.advanced_scroll_id).filter(|_| response.has_scroll_hits);
             let outcome = self
                 .wait_for_client(
@@ -219,6 +220,9 @@ impl Worker {
                     &Cell::new(false),
                 )
                 .await;
+            if let Some(on_sent) = on_sent.filter(|_| !connection.has_unsent_response) {
+                on_sent();
+            }
             let traffic = connection.take_traffic();
             self.server.api.metrics.record_traffic(traffic);
             if let Some(id) = scroll_id.filter(|_| connection.has_unsent_response) {

@@ -14,7 +14,7 @@ use crate::access::{Role, check_role};
 use crate::budget::check_overdraft;
 use crate::error::ApiError;
 use crate::limits::{MAX_CLOSED_CONTEXT_COUNT, MAX_KEEP_ALIVE, check_limit};
-use crate::response::{Response, create_json_response};
+use crate::response::{Response, SendCallback, create_json_response};
 use crate::route::Endpoint;
 use crate::search::{SearchScope, parse_optional_object};
 use crate::state::parse_search_request;
@@ -145,8 +145,13 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
     let result = request.run_while_connected(read).await?;
     // The client may have left while this process was paused.
     request.run_while_connected(async {}).await?;
+    let has_scroll_hits = result.as_ref().is_ok_and(has_hits);
+    let mut on_sent: Option<SendCallback> = None;
     match &result {
-        Ok(response) if response.status == StatusCode::OK => delivery.is_delivered = true,
+        Ok(response) if response.status == StatusCode::OK => match has_scroll_hits {
+            true => on_sent = Some(Box::new(move || delivery.report_delivery())),
+            false => delivery.report_delivery(),
+        },
         // The scroll's process has refused the request, so there is no lost page to close the scroll for.
         Ok(_) if !delivery.sends_report => delivery.request_id = None,
         _ => {}
@@ -158,7 +163,8 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         }
         result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
-            has_scroll_hits: result.as_ref().is_ok_and(has_hits),
+            has_scroll_hits,
+            on_sent,
             ..result?
         }),
     }
@@ -168,7 +174,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
 async fn read_next_page(
     request: &Request<'_>,
     page_request: PageRequest,
-    delivery: &mut DeliveryGuard<'_>,
+    delivery: &mut DeliveryGuard,
 ) -> Result<Response, ApiError> {
     let service = &request.api.service;
     let id = page_request.id;
@@ -215,7 +221,7 @@ async fn read_next_page(
 async fn create_next_page_call(
     request: &Request<'_>,
     page_request: PageRequest,
-    delivery: &mut DeliveryGuard<'_>,
+    delivery: &mut DeliveryGuard,
 ) -> Result<Call, ApiError> {
     let process_id = page_request.id.context_id.process_id;
     delivery.request_id = None;

@@ -18,7 +18,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce(Arc<Api>) -> LocalBoxFuture<'static, ()> + Send>;
 
-/// The thread ends when this is dropped.
+/// The thread ends when this is dropped with all its clones.
+#[derive(Clone)]
 pub struct BackgroundThread(mpsc::UnboundedSender<Job>);
 
 impl BackgroundThread {

@@ -12,7 +12,7 @@ use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::{Api, Call, ContextId, call_process};
+use super::{Api, BackgroundThread, Call, ContextId, call_process};
 
 const REPORT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -51,20 +51,20 @@ impl PageDeliveries {
 }
 
 /// Sends the report of a request with the first id when it is dropped.
-pub struct DeliveryGuard<'a> {
-    api: &'a Api,
+pub struct DeliveryGuard {
+    background: BackgroundThread,
     context_id: ContextId,
     /// Unset for a node that may not know the report. Its scroll is closed instead if a page may be lost.
     pub sends_report: bool,
     /// The request that may have moved the scroll.
     pub request_id: Option<u64>,
-    pub is_delivered: bool,
+    is_delivered: bool,
 }
 
-impl<'a> DeliveryGuard<'a> {
-    pub fn new(api: &'a Api, context_id: ContextId) -> Self {
+impl DeliveryGuard {
+    pub fn new(api: &Api, context_id: ContextId) -> Self {
         Self {
-            api,
+            background: api.background.clone(),
             context_id,
             sends_report: context_id.process_id == api.service.get_process_id()
                 || api.service.get_cluster_version() >= ClusterVersion::V5,
@@ -72,9 +72,13 @@ impl<'a> DeliveryGuard<'a> {
             is_delivered: false,
         }
     }
+
+    pub fn report_delivery(mut self) {
+        self.is_delivered = true;
+    }
 }
 
-impl Drop for DeliveryGuard<'_> {
+impl Drop for DeliveryGuard {
     fn drop(&mut self) {
         let (context_id, is_delivered) = (self.context_id, self.is_delivered);
         let call = match self.request_id {
@@ -86,7 +90,7 @@ impl Drop for DeliveryGuard<'_> {
             Some(_) if !is_delivered => Call::CloseScrolls(Some(context_id)),
             _ => return,
         };
-        self.api.background.spawn_job(async move |api| {
+        self.background.spawn_job(async move |api| {
             let deadline = Instant::now() + HOLDER_RETURN_TIMEOUT;
             while let Err(error) = call_process(&api, context_id.process_id, call.clone()).await
                 && error.status == StatusCode::SERVICE_UNAVAILABLE

@@ -93,6 +93,10 @@ pub struct ScrollContext {
     returned_hit_count: Option<usize>,
     /// The request that has that page, until its [report](super::page_deliveries) is processed.
     unreported_request_id: Option<u64>,
+    /// Set if no report follows that page. The requests with a lower id began before it was returned.
+    return_request_id: Option<u64>,
+    /// Whether such a request has arrived. It may be a repetition or a concurrent request, which need different pages.
+    has_ambiguous_request: bool,
     /// When that page was last returned.
     return_time: Instant,
     has_repeated_first_id: bool,
@@ -136,6 +140,8 @@ impl ScrollContext {
             page_number: 0,
             returned_hit_count: None,
             unreported_request_id: None,
+            return_request_id: None,
+            has_ambiguous_request: false,
             return_time: Instant::now(),
             has_repeated_first_id: false,
             first_id_request: None,
@@ -176,6 +182,13 @@ impl ScrollContext {
             let mut error = ApiError::illegal_argument("the scroll has served a later request");
             error.status = StatusCode::CONFLICT;
             return Err(error);
+        }
+        self.has_ambiguous_request |= self.returned_hit_count > Some(0)
+            && (self.return_request_id).is_some_and(|return_id| request.request_id < return_id);
+        if self.has_ambiguous_request {
+            let reason =
+                "a request has overlapped one whose node does not report the delivery of its page";
+            return Err(id.context_id.create_lost_error(reason).into());
         }
         // Beyond the page that the first id names, the client keeps that id, and must get the empty page on any connection.
         let has_lost_connection = previous.is_some_and(|previous| previous.is_connection_reused)
@@ -350,5 +363,6 @@ pub(super) async fn read_scroll_page(
     let page = context.read_page(api, request, Instant::now()).await?;
     context.unreported_request_id =
         (origin.filter(|_| expects_report)).map(|origin| origin.request_id);
+    context.return_request_id = (origin.is_some() && !expects_report).then(allocate_request_id);
     Ok(page)
 }

@@ -295,6 +295,35 @@ async fn first_scroll_id_is_forwarded_again_to_a_node_that_recognizes_duplicates
 }
 
 #[tokio::test]
+async fn request_that_overlaps_an_unreported_one_skips_no_page() {
+    const READ_NEXT_PAGE: u32 = 7;
+    const ALLOCATE_REQUEST_ID: u32 = 8;
+    let (server, request_line) = open_scroll_with_keys(&["a", "b", "c", "d"]).await;
+    let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
+    let send_call = async |call: Vec<u8>| {
+        let reply = server.lock_state().call_handler.as_ref().unwrap()(call.into());
+        let (status, body): (u16, Vec<u8>) = postcard::from_bytes(&reply.await.unwrap()).unwrap();
+        (status, serde_json::from_slice::<Value>(&body).unwrap())
+    };
+    let mut outcomes = Vec::new();
+    for overlapping_count in [1, 2, 1] {
+        let mut request_ids = Vec::new();
+        for _ in 0..overlapping_count {
+            let (_, reply) = send_call(postcard::to_stdvec(&ALLOCATE_REQUEST_ID).unwrap()).await;
+            request_ids.push(reply.as_u64().unwrap());
+        }
+        for request_id in request_ids {
+            let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
+            let call = (READ_NEXT_PAGE, page_request, (request_id, false));
+            let (status, page) = send_call(postcard::to_stdvec(&call).unwrap()).await;
+            let key = page["hits"]["hits"][0]["_id"].as_str();
+            outcomes.push(key.map_or(status.to_string(), str::to_owned));
+        }
+    }
+    assert_eq!(outcomes, ["b", "c", "404", "404"]);
+}
+
+#[tokio::test]
 async fn forwarded_page_is_returned_again_unless_its_delivery_is_reported() {
     const READ_REPORTED_PAGE: u32 = 10;
     const REPORT_DELIVERY: u32 = 11;
