@@ -1,4 +1,4 @@
-"""A node of 0.3.0 forwards a request for a scroll's last page, which ends between its client's timeout and its repetition."""
+"""A request for a scroll's last page passes a node of 0.3.0, and ends between its timeout and its repetition."""
 
 import signal
 import time
