@@ -322,7 +322,9 @@ impl Gateway {
         priority: Priority,
     ) -> Result<Result<Vec<Reservation>, Refusal>> {
         let find_index = || std::future::ready(self.find_owned_index(index, request.parts));
-        let state = self.retry_while_unavailable(find_index).await?;
+        let state = self
+            .retry_with_timeout(self.config.write_timeout, find_index)
+            .await?;
         let min_standby_bytes = MIN_RESERVED_BYTES
             .max(compute_output_capacity(&self.config, 0) / STANDBY_DEMAND_DIVISOR);
         let mut demands = request.list_demands(&state, min_standby_bytes, self.runtime.get_time());

@@ -147,7 +147,7 @@ impl Gateway {
                 try_join_all(calls).await
             };
             for (part_index, (cost, row_growths)) in self
-                .retry_while_unavailable(call_owners)
+                .retry_with_timeout(self.config.write_timeout, call_owners)
                 .await?
                 .into_iter()
                 .flatten()

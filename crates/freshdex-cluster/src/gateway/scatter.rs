@@ -122,6 +122,16 @@ impl Gateway {
     /// Repeats `attempt` while it reports `Unavailable`, for up to the query timeout.
     pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(
         &self,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        self.retry_with_timeout(self.config.query_timeout, attempt)
+            .await
+    }
+
+    /// Like [`Self::retry_while_unavailable`], for up to `timeout`.
+    pub(super) async fn retry_with_timeout<T, F: Future<Output = Result<T>>>(
+        &self,
+        timeout: Duration,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T> {
         let start_time = self.runtime.get_time();
@@ -130,7 +140,7 @@ impl Gateway {
             match attempt().await {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && self.runtime.get_elapsed(start_time) < self.config.query_timeout =>
+                        && self.runtime.get_elapsed(start_time) < timeout =>
                 {
                     self.metrics.add_count(Counter::QueryRetries, 1);
                     self.runtime.sleep(delay).await;

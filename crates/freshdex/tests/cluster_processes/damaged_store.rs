@@ -342,18 +342,28 @@ async fn merge_after_bit_flip(node_flags: &[&str]) -> Result<String> {
 
 #[tokio::test]
 async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
-    let log = patch_after_bit_flip(&PAGING_NODE_FLAGS).await?;
+    // Such a small bulk has no forecast, so the shard meets the bit while it applies the batch.
+    let log = patch_after_bit_flip(&PAGING_NODE_FLAGS, 8).await?;
     assert!(log.contains("is missing or corrupt in the local files"));
     Ok(())
 }
 
 #[tokio::test]
+async fn bulk_whose_forecast_meets_a_flipped_bit_waits_for_the_reopened_shard() -> Result<()> {
+    let log = patch_after_bit_flip(&PAGING_NODE_FLAGS, DOCUMENT_COUNT).await?;
+    assert!(log.contains("is corrupt: the checksum of block"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn patch_does_not_copy_a_bit_that_flips_in_the_cache_with_default_memory() -> Result<()> {
-    patch_after_bit_flip(&NODE_FLAGS).await.map(drop)
+    patch_after_bit_flip(&NODE_FLAGS, DOCUMENT_COUNT)
+        .await
+        .map(drop)
 }
 
 /// Checks the patched documents, and returns the node's log.
-async fn patch_after_bit_flip(node_flags: &[&str]) -> Result<String> {
+async fn patch_after_bit_flip(node_flags: &[&str], bulk_size: usize) -> Result<String> {
     let (_directory, options) = create_options(1, node_flags)?;
     let cluster_directory = options.directory.clone();
     let cluster = Cluster::start(options).await?;
@@ -370,9 +380,11 @@ async fn patch_after_bit_flip(node_flags: &[&str]) -> Result<String> {
         let action = json!({"update": {"_id": id.to_string()}});
         format!("{action}\n{}\n", json!({"doc": {"views": 1}}))
     };
-    let body: String = (0..DOCUMENT_COUNT).map(format_patch).collect();
+    let patches = Vec::from_iter((0..DOCUMENT_COUNT).map(format_patch));
+    let bulks =
+        (patches.chunks(bulk_size)).map(|items| client.post_json("/items/_bulk", items.concat()));
     // The outcome is unknown if the replica is slow to open again, but the batch is logged by then.
-    drop(client.post_json("/items/_bulk", body).await);
+    futures::future::join_all(bulks).await;
     wait_until(TIMEOUT, async || {
         Ok(client.post_json("/items/_doc/barrier", json!({})).await?)
     })
