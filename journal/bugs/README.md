@@ -9,6 +9,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 ## Found in release 0.3.0, or in the fixes for 0.4.0
 
 - [An added node did not end the refusals of full caches](0.4.0/added-node-does-not-relieve-full-caches.md)
+- [A repeated move of a write index skips the barrier once a third index has the alias](0.4.0/alias-barrier-with-three-indexes.md)
 - [A limited key could enumerate other index names](0.4.0/alias-exclusion-reveals-index-names.md)
 - [An alias's filter adds `inner_hits` and highlights](0.4.0/alias-filter-adds-inner-hits.md)
 - [Each `knn` clause copied the aliases' filters, outside all budgets](0.4.0/alias-filter-copies-oom.md)
@@ -16,13 +17,23 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Voters with stopped clocks confirmed stale reads](0.4.0/all-voters-stale-read.md)
 - [One bulk's analysis delayed other clients' requests](0.4.0/analysis-delays-other-requests.md)
 - [A node refused Azure's connection string for a SAS](0.4.0/azure_sas_connection_string.md)
+- [Leads about snapshots, exports and upgrades](0.4.0/backup-leads.md)
+- [A reset of the wall clocks to 1970 stops a cluster permanently](0.4.0/backward-steps-overflow-clock.md)
+- [A blocked shard stopped the rebuilds of other indexes](0.4.0/blocked-shard-keeps-step-permit.md)
 - [A query on a `boolean` ranks differently from OpenSearch](0.4.0/boolean-term-scores-one.md)
-- [Cancelling the rebuild that had filled a cache freed nothing (open)](0.4.0/cancelled-rebuild-keeps-cache-full.md)
+- [A script that assigns an integer parameter to a `Double` or `Long` gets 400](0.4.0/boxed-variable-refuses-parameter.md)
+- [A bulk with a reservation waits for a stalled standby](0.4.0/bulk-waits-for-standby.md)
+- [Cancelling the rebuild that had filled a cache freed nothing](0.4.0/cancelled-rebuild-keeps-cache-full.md)
 - [Case-insensitive ranges blocked the workers of large requests](0.4.0/case-folded-patterns-block-workers.md)
 - [With a history, each new field rewrote 17 definitions](0.4.0/catalog-grows-with-history.md)
 - [A dynamic template for every field refuses objects](0.4.0/catch-all-template-refuses-objects.md)
 - [A change by query deleted rows for a value that OpenSearch refuses or reads as a year](0.4.0/change-by-query-accepts-ambiguous-values.md)
+- [A change by query and a scripted upsert iterate an object in another order than Painless (open)](0.4.0/change-by-query-iterates-stored-order.md)
 - [A deletion of recent rows deleted a row of 1970](0.4.0/change-by-query-takes-1970-for-year.md)
+- [A change by query is refused for a `max_expansions` that it does not reach (open)](0.4.0/change-refuses-unreached-expansions.md)
+- [A change by query runs its filter's script on the rows that a comparison with 0 excludes](0.4.0/change-runs-script-on-excluded-zero.md)
+- [A change by query selected other rows than OpenSearch for `-0.0`, `min_score` and `max_expansions`](0.4.0/change-selects-uncertain-rows.md)
+- [Cheap searches starved gets and writes](0.4.0/cheap-searches-starve-gets.md)
 - [A child patch aborted every node](0.4.0/child-patch-during-rebuild-crashes-nodes.md)
 - [A script lost its patch of a child](0.4.0/child-patch-lost-with-copy-to.md)
 - [A wall clock that was ahead at the upgrade released every history](0.4.0/clock-ahead-at-upgrade-deletes-history.md)
@@ -34,17 +45,23 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Acknowledged completions exhausted the memory at every start](0.4.0/completion-contexts-crash-loop.md)
 - [A completion ignores the position of a leading stop word](0.4.0/completion-drops-leading-gap.md)
 - [Paging a `composite` with a date `format` never ended](0.4.0/composite-cursor-repeats.md)
-- [Concurrent documents for n-grams exhaust a node's memory before their refusal (open)](0.4.0/concurrent-analysis.md)
+- [Concurrent documents for n-grams exhaust a node's memory before their refusal](0.4.0/concurrent-analysis.md)
+- [Concurrent forecasts of scripts exhaust a node's memory](0.4.0/concurrent-forecasts.md)
 - [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
-- [Failed GETs on the coordinator stop writes for a minute (open)](0.4.0/coordinator-get-failures-stop-writes.md)
+- [One client's default chunks of `search_as_you_type` text get 429 (open)](0.4.0/consecutive-chunks-get-429.md)
+- [22 statements of the manual of 0.3.0 contradicted others](0.4.0/contradictions-in-the-manual.md)
+- [Failed GETs on the coordinator stopped writes for a minute](0.4.0/coordinator-get-failures-stop-writes.md)
 - [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)
+- [A corrupt table file that a snapshot found raised no alert](0.4.0/corrupt-file-without-alert.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
-- [`export --skip-red-shards` saves nothing of an index that was restored from a damaged snapshot (open)](0.4.0/damaged-restore-export.md)
+- [`export --skip-red-shards` saves nothing of an index that was restored from a damaged snapshot](0.4.0/damaged-restore-export.md)
 - [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
-- [A stall of `cluster/state` still uses up `gc_deletes` (open)](0.4.0/delayed-confirmation.md)
+- [A delayed message with a jump of the cluster clock adds a later write to a restore (open)](0.4.0/delayed-clock-reading.md)
+- [A stall of `cluster/state` still used up `gc_deletes`](0.4.0/delayed-confirmation.md)
 - [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
 - [A delete by query on a full cache blocked its own deletes](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
+- [A restart or a split forgets the lease of a bulk's delayed delete](0.4.0/delete-lease-takeover.md)
 - [With many shards, a deleted clone kept its source's purged values](0.4.0/deleted-clone-keeps-source-files.md)
 - [Deleting an index with a history did not cancel its restore](0.4.0/deleted-index-keeps-restoring.md)
 - [A retained deleted index stopped the collection of later ones](0.4.0/deleted-index-never-collected.md)
@@ -52,41 +69,52 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A deleted snapshot returned, or succeeded without its files](0.4.0/deleted-snapshot-returns.md)
 - [An index that was deleted right after getting a history was lost](0.4.0/deletion-discards-new-history.md)
 - [An index that was deleted during a split could not be restored to a later time](0.4.0/deletion-during-split-refuses-restore.md)
+- [A descriptor that the repository refuses to return blocks all deletions (open)](0.4.0/denied-descriptor.md)
+- [Files that a repository refuses to return failed every later snapshot](0.4.0/denied-files-fail-snapshots.md)
 - [Health omitted a flush or merge whose upload kept failing](0.4.0/denied-upload-keeps-health-green.md)
 - [DFS misjudges whether nested text is scored](0.4.0/dfs-misjudges-nested-text.md)
 - [`dfs_query_then_fetch` scores expanded words with each shard's statistics](0.4.0/dfs-uses-shard-statistics.md)
+- [An empty cache refuses a bulk whose files take under half of it (open)](0.4.0/disk-demand-exceeds-flush.md)
 - [At cluster version 3, scripts with dotted keys deleted rows](0.4.0/dotted-default-deletes-row-during-upgrade.md)
+- [A drained coordinator won every election on a slow store (partly fixed)](0.4.0/drained-coordinator-wins-on-slow-store.md)
 - [The shown `earliest_time` was often outside the history](0.4.0/earliest-time-expires.md)
-- [A real time in the first seconds of 1970 refused searches with a year number (open in part)](0.4.0/early-date-refuses-searches.md)
-- [Thousands of indexes cause repeated elections on a starved CPU (open)](0.4.0/elections-with-starved-cpu.md)
+- [A real time in the first seconds of 1970 refused searches with a year number](0.4.0/early-date-refuses-searches.md)
+- [Thousands of indexes cause repeated elections on a starved CPU](0.4.0/elections-with-starved-cpu.md)
 - [A wrongly empty listing deleted a history, or all snapshots of a repository](0.4.0/empty-listings.md)
+- [A rebuild that enabled an object indexed none of its stored values](0.4.0/enabled-object-misses-rows.md)
 - [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
 - [`exists` ignored a stored child, so a deletion removed its row](0.4.0/exists-ignores-stored-child.md)
 - [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
 - [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
 - [An export's column of a `nested` field had only the first child](0.4.0/export-keeps-first-nested-child.md)
-- [An ordinary facet gets 429 on an idle node (open)](0.4.0/facet-refusal.md)
-- [A failed `if_seq_no` hides a bulk's cost, so it is applied in part or exhausts the memory (open)](0.4.0/failed-condition.md)
+- [An ordinary facet got 429 on an idle node](0.4.0/facet-refusal.md)
+- [A failed `if_seq_no` hides a bulk's cost, so it is applied in part or exhausts the memory](0.4.0/failed-condition.md)
 - [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
 - [A failed rebuild kept a deleted row's key and value](0.4.0/failed-rebuild-keeps-deleted-value.md)
 - [A shard logged steps without end after a failed rebuild](0.4.0/failed-rebuild-logs-steps-forever.md)
 - [A rebuild changed the spelling of dotted keys](0.4.0/failed-rebuild-rewrites-dotted-keys.md)
 - [After one search had failed, later sorted searches omitted rows](0.4.0/failed-search-poisons-match-cache.md)
 - [Deleting a failed snapshot deleted another cluster's snapshot of that name](0.4.0/failed-snapshot-deletion-removes-other-backup.md)
-- [A `boolean` still scores 1 under `min_score` in some filters (open)](0.4.0/filtered-scores.md)
+- [A search ran its script three times on the row that failed it](0.4.0/failing-script-runs-three-times.md)
+- [A `boolean` scored 1 under `min_score` in some filters, and within `nested`](0.4.0/filtered-scores.md)
 - [A fold during a rebuild into `date` rewrote a year in `_source`](0.4.0/fold-during-rebuild-alters-year.md)
 - [A fold during a rebuild dropped rows from the sort index](0.4.0/fold-during-rebuild-drops-sort-index-entry.md)
+- [One bulk's forecast stops the bulks of patches of all other indexes](0.4.0/forecast-blocks-other-indexes.md)
+- [A bulk waited for its owner only as long as a search](0.4.0/forecast-uses-query-timeout.md)
 - [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
 - [A cache that filled after a rebuild's switch stayed full](0.4.0/full-cache-blocks-second-rebuild-pass.md)
 - [With a standby, an oversized bulk made the owner change every 3 s, and deletes got 429](0.4.0/full-caches-swap-owner-and-refuse-deletes.md)
 - [A fuzzy search of a keyword leaves the exact match off the first page](0.4.0/fuzzy-keyword-omits-exact-match.md)
-- [A fuzzy search gets 429 on a node at 60% of its memory (open)](0.4.0/fuzzy-refusal.md)
-- [Searches exhaust a node's memory between their reads of shards (open in part)](0.4.0/gateway-memory.md)
+- [A fuzzy search got 429 on a node at 60% of its memory](0.4.0/fuzzy-refusal.md)
+- [Searches exhausted a node's memory between their reads of shards](0.4.0/gateway-memory.md)
+- [A bulk in flight that enlarges many rows tears a bulk with few scripts per row](0.4.0/growth-of-many-rows.md)
 - [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
 - [A history kept a purged value for up to twice its retention](0.4.0/history-keeps-value-twice-as-long.md)
 - [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
 - [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
+- [`hybrid` ranks the rows that a subquery scores 0](0.4.0/hybrid-ranks-unscored-rows.md)
 - [With one red shard, an idle shard made the whole history unrestorable](0.4.0/idle-shard-blocks-restore.md)
+- [`ignore_malformed` refuses a document with an object in the field](0.4.0/ignore-malformed-refuses-object.md)
 - [An export with an `index.mapping.*` setting did not restore](0.4.0/import-ignores-mapping-settings.md)
 - [An import made a blank cell match `false`](0.4.0/import-indexes-blank-as-false.md)
 - [An interrupted import reverted the rows of its rerun](0.4.0/import-rerun-reverted-after-partition.md)
@@ -94,31 +122,51 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`--max-errors` skipped valid rows that the cluster refused](0.4.0/import-skips-blocked-rows.md)
 - [`match` of several words misses rows under a second-level `include_in_parent`](0.4.0/included-text-misses-words.md)
 - [A phrase prefix misses rows despite `index_prefixes`](0.4.0/index-prefixes-ignored.md)
+- [A phrase prefix with very many completions takes seconds (open)](0.4.0/indexed-prefix-is-quadratic.md)
 - [`inner_hits` exhausted a node's memory](0.4.0/inner-hits-oom.md)
 - [`inspect` skipped the snapshots of a deleted or split index](0.4.0/inspect-skips-retained-indexes.md)
 - [An isolated node kept serving a point in time of a deleted index](0.4.0/isolated-node-serves-deleted-point-in-time.md)
+- [`knn_score` scores `cosinesimil` twice as high as OpenSearch 3.5](0.4.0/knn-score-doubles-cosine.md)
+- [`knn_score` omits the matches that have no vector](0.4.0/knn-score-omits-rows-without-vector.md)
 - [One bulk that exceeded the free space stopped all writes and deletes](0.4.0/large-bulk-exceeds-cache-forever.md)
 - [The last key of the key file could not be revoked](0.4.0/last-removed-key-stays-valid.md)
+- [A late PUT of a corrupt chunk gave a false `SUCCESS`](0.4.0/late-corrupt-chunk.md)
+- [Late kills repeated the retry of a quarantined index without end](0.4.0/late-kills-repeat-quarantine.md)
 - [Three cases of late segments that need an operator (open)](0.4.0/late-segments-need-an-operator.md)
+- [Leads of the tester of the fixes to backups](0.4.0/leads-of-backup-fixes.md)
+- [Leads of the clients tester](0.4.0/leads-of-clients.md)
+- [Leads of the core tester](0.4.0/leads-of-core.md)
+- [Leads of the tester of the fixes to bulks and memory](0.4.0/leads-of-memory-fixes.md)
+- [Leads of the operator's tools tester](0.4.0/leads-of-operator-tools.md)
+- [Leads of the tester of the fixes to deletes, scrolls and confirmations](0.4.0/leads-of-protocol-fixes.md)
+- [Leads of the tester of the fixes to scores and scripts](0.4.0/leads-of-script-fixes.md)
+- [A killed gateway's reservation refuses other bulks for 40 s](0.4.0/leaked-reservation.md)
 - [A lenient change by query refused a barcode beside an `integer` field](0.4.0/lenient-change-refused.md)
+- [A lost descriptor blocked the deletion of every other snapshot](0.4.0/lost-descriptor-blocks-deletions.md)
 - [A lost link and its marker dropped segments that the shared log still had](0.4.0/lost-link-drops-shared-segments.md)
 - [A snapshot whose repository was gone could not be deleted](0.4.0/lost-repository-pins-forever.md)
 - [A table file that was lost in a split stopped the writes of all shards](0.4.0/lost-table-blocks-split.md)
 - [A map entry that is its own value aborted every node](0.4.0/map-entry-cycle-aborts-nodes.md)
+- [`FreshdexMergeLagHigh` fires on a healthy cluster with 16 or more indexes](0.4.0/merge-lag-of-quiet-shard.md)
+- [A flush and a snapshot never ended while a manifest was missing](0.4.0/missing-manifest-blocks-flush.md)
+- [A shard's move pauses writes for over a second on a store with a limit per key (open)](0.4.0/move-pauses-writes-with-key-limit.md)
 - [An old dotted key hid a row's children](0.4.0/nested-children-hidden-by-old-dotted-key.md)
 - [A document cost its children times all mapped nested fields](0.4.0/nested-fields-block-apply.md)
 - [`matched_queries` names a clause that only an excluded child matches](0.4.0/nested-name-reports-other-child.md)
 - [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
 - [Deleting a snapshot erased a repository below `snapshots/`](0.4.0/nested_repository_deleted.md)
-- [A completed rebuild gets 504 if another one starts within 100 ms (open)](0.4.0/next-rebuild-hides-outcome.md)
+- [A completed rebuild got 504 if another one started within 100 ms](0.4.0/next-rebuild-hides-outcome.md)
 - [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
-- [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows (open)](0.4.0/old-index-misses-copied-address.md)
+- [A new export of a 0.1.0 cluster does not import into an index with its mapping (open)](0.4.0/old-export-existing-index.md)
+- [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows](0.4.0/old-index-misses-copied-address.md)
 - [An index of 0.1.0 with `index_phrases` refuses write blocks, analyzers and rebuilds](0.4.0/old-index-refuses-settings.md)
 - [An overloaded shard applied bulks in part](0.4.0/overloaded-shard-tears-bulk.md)
+- [A small node refuses writes for memory that its data do not use (open)](0.4.0/overwrites-exhaust-heap.md)
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
+- [A page counts as delivered before its forwarding node has sent it](0.4.0/page-reported-before-sent.md)
 - [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
-- [A bulk of plain patches is applied in part after scripts have changed its rows' children (open)](0.4.0/patched-children.md)
+- [A bulk of plain patches is applied in part after scripts have changed its rows' children](0.4.0/patched-children.md)
 - [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
 - [pgsync lost the changes made during a write block](0.4.0/pgsync-loses-changes-during-write-block.md)
 - [A restarted pgsync lost deletes](0.4.0/pgsync-restart-loses-deletes.md)
@@ -127,16 +175,21 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A plain bulk of 4.5 MB was applied in part, and elasticdump dropped rows](0.4.0/plain-bulk-applied-in-part.md)
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
 - [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
+- [A bulk's patch of one coordinate gets 429 if a new field follows it (open)](0.4.0/point-patch-before-new-field.md)
+- [A patch of one coordinate gets 400 beside a new field](0.4.0/point-patch-refusal.md)
 - [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
-- [A phrase prefix under `index_prefixes` ranks by words outside of the phrase (open)](0.4.0/prefix-ranking.md)
+- [A phrase prefix under `index_prefixes` ranked by words outside of the phrase](0.4.0/prefix-ranking.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
 - [After a split, a purge returned 200 and kept the deleted row](0.4.0/purge-after-split-keeps-row.md)
+- [During an upgrade, a purge keeps a replaced value if another rebuild follows a cancelled one (open)](0.4.0/purge-during-upgrade.md)
 - [A purge kept a replaced value after a cancelled rebuild](0.4.0/purge-keeps-retired-value.md)
-- [A purge keeps a replaced value if another rebuild follows a cancelled one (open)](0.4.0/purge-skips-retired-value.md)
+- [A purge keeps a replaced value if another rebuild follows a cancelled one](0.4.0/purge-skips-retired-value.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
 - [opensearch-py's `Document.init()` fails at the second start](0.4.0/python-document-init-fails-on-restart.md)
 - [`query_string` reads `>5 north` and `The*` differently](0.4.0/query-string-differs-from-lucene.md)
-- [During an upgrade, a node without the store refuses every read and stays ready (open)](0.4.0/ready-node-refuses-reads-during-upgrade.md)
+- [`minimum_should_match`, `phrase_slop` and `*` of a query string select other rows](0.4.0/query-string-options-select-other-rows.md)
+- [During an upgrade, a node without the store refused every read and stayed ready](0.4.0/ready-node-refuses-reads-during-upgrade.md)
+- [A write during a rebuild mapped fields that contradicted the rebuild's mapping](0.4.0/rebuild-accepts-unfit-write.md)
 - [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
 - [A rebuild into n-grams exhausted a node with many shards](0.4.0/rebuild-into-ngrams-crash-loop.md)
 - [The repair of year numbers skipped a rebuilt `date` field](0.4.0/rebuild-keeps-year-millis.md)
@@ -147,22 +200,29 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Each rebuild kept its synonyms in memory for good](0.4.0/rebuilds-grow-definition-oom.md)
 - [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
 - [Bulks to a red index stalled the bulks to healthy indexes](0.4.0/red-index-blocks-other-indexes.md)
-- [A default bulk of `search_as_you_type` text gets 413 although it fits (open)](0.4.0/refused-chunk.md)
+- [A default bulk of `search_as_you_type` text gets 413 although it fits](0.4.0/refused-chunk.md)
+- [An empty alternative and `\s` of a regular expression match other rows](0.4.0/regexp-differs-from-lucene.md)
+- [`\s` of a regular expression matches a form feed](0.4.0/regexp-space-matches-form-feed.md)
 - [`_reindex` with `op_type: create` deleted an existing row](0.4.0/reindex-create-deletes-existing-row.md)
 - [`_reindex` into n-grams failed on its own batch size](0.4.0/reindex-exceeds-bulk-analysis-limit.md)
 - [`_reindex` with external versions let a script delete rows](0.4.0/reindex-external-version-deletes-row.md)
 - [A replaced coordinator confirmed a segment in the place of a lost seal](0.4.0/rejected-coordinator-loses-write.md)
 - [A node kept a token that the store rejected](0.4.0/rejected_token_not_renewed.md)
 - [A clock that was behind added later writes to a restore of a history from 0.3.0](0.4.0/released-clock-readings.md)
+- [A row with a year and a time in the first 10 seconds of 1970 refuses searches for good (open)](0.4.0/repaired-year-beside-early-time.md)
 - [A repeated change of an alias did not wait for its former write index](0.4.0/repeated-alias-change-skips-barrier.md)
+- [A repeated removal of an alias got 404 before earlier writes had committed](0.4.0/repeated-alias-removal-skips-barrier.md)
+- [During an upgrade, a repeated deletion removes another cluster's snapshot (open)](0.4.0/repeated-deletion-during-upgrade.md)
 - [A cluster with another list of endpoints deleted objects of a shared repository](0.4.0/repository-endpoints.md)
 - [A backup went into the cluster's own bucket](0.4.0/repository_ignores_bucket.md)
 - [`knn` in `rescore` ignores the alias's filter](0.4.0/rescore-knn-ignores-alias-filter.md)
 - [A wall clock that had been behind made a restore include later writes](0.4.0/restore-after-clock-correction.md)
+- [A restore during an upgrade made the catalog unreadable for the old nodes](0.4.0/restore-during-upgrade.md)
 - [A restore to a time returned an earlier index of that name](0.4.0/restore-gets-earlier-index.md)
 - [A restore to a time got a later mapping and later settings](0.4.0/restore-gets-later-definition.md)
 - [A restore to a time had a later write of a node that had missed an election](0.4.0/restore-has-write-of-isolated-node.md)
 - [Restoring 500 small indexes put the node into a crash loop](0.4.0/restore-of-many-indexes-oom.md)
+- [A restored shard never left a node that could not open it](0.4.0/restore-on-small-cache.md)
 - [A restore and the deletion of its snapshot both succeeded](0.4.0/restore-races-snapshot-deletion.md)
 - [A restore to a time ignored the node's memory](0.4.0/restore-replay-exceeds-memory.md)
 - [A restore to a time filled the cache](0.4.0/restore-replay-fills-cache.md)
@@ -171,9 +231,12 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restore to a time in an outage has later writes if the next coordinator's clock was far behind](0.4.0/restore-to-outage-has-writes-of-slow-clock.md)
 - [After a clock was ahead, a restore to a time in an outage omits acknowledged writes](0.4.0/restore-to-outage-omits-writes.md)
 - [A restore to a time in an outage omits writes if a clock that was ahead had shown that time](0.4.0/restore-to-outage-uses-fast-clock.md)
+- [A restore waited for the merge backlog of its source](0.4.0/restore-waits-for-merge-backlog.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
 - [A resumed snapshot reported SUCCESS with a corrupt chunk](0.4.0/resumed-copy.md)
 - [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
+- [Bulks of counters starve a large write of their row](0.4.0/row-conflict-starves-write.md)
+- [Searches of rows with many values ignored their deadline](0.4.0/row-work-ignores-deadline.md)
 - [`helpers.scan` returned 200 of 600 rows after a pause](0.4.0/scan-ends-early-after-pause.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
 - [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)
@@ -181,6 +244,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A script filter of `function_score` lost the best hits](0.4.0/script-filter-drops-best-hits.md)
 - [Supported script methods returned other values than Painless](0.4.0/script-library-differs-from-painless.md)
 - [A removed map entry lost its value](0.4.0/script-map-entry-loses-value.md)
+- [A script's maps had another order than in Painless, and some failing scripts ran](0.4.0/script-maps-differ-from-painless.md)
 - [Capitalizing a title destroyed a leading emoji](0.4.0/script-replaces-surrogate-half.md)
 - [`search_after` skipped rows if the sort field's type differed](0.4.0/search-after-mixed-types.md)
 - [Concurrent bulks into `search_as_you_type` exhausted the memory](0.4.0/search-as-you-type-load-oom.md)
@@ -191,15 +255,21 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A search of many indexes ignored its timeout](0.4.0/several-indexes-ignore-deadline.md)
 - [A search of many indexes kept one parsed request per index](0.4.0/several-indexes-oom.md)
 - [A bulk of large n-gram documents exhausted a node with many shards](0.4.0/sharded-ngram-bulk-crash-loop.md)
+- [Creating an index got 504 while another index of its alias could not commit](0.4.0/shared-alias-waits-for-red-index.md)
 - [A guarded script failed on a row that does not match](0.4.0/shared-facet-script-loses-guard.md)
 - [A shared log kept deleted rows for up to a day on a node with many replicas](0.4.0/shared-log-keeps-deleted-rows.md)
-- [Threads that share a scroll get the same pages (open)](0.4.0/shared-scroll.md)
+- [A snapshot of an upgraded cluster stopped the backups of a cluster of 0.3.0](0.4.0/shared-repository-of-two-releases.md)
+- [Threads that share a scroll got the same pages](0.4.0/shared-scroll.md)
+- [With a short `gc_deletes`, a bulk for two indexes gets 504 without a fault](0.4.0/short-delete-retention.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
-- [Shards still move 15 s after a fault on a store with a limit per key (open)](0.4.0/slow-rebalancing-with-key-limit.md)
-- [A few errors make a restore from a slow repository start over repeatedly (open)](0.4.0/slow-repository.md)
+- [Slow deletes extend `gc_deletes` by more than half (open)](0.4.0/slow-deletes-extend-retention.md)
+- [Shards still move 15 s after a fault on a store with a limit per key](0.4.0/slow-rebalancing-with-key-limit.md)
+- [A few errors make a restore from a slow repository start over repeatedly](0.4.0/slow-repository.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
+- [Small differences that the clients tester saw](0.4.0/small-differences-of-clients.md)
 - [Seven small wrong answers](0.4.0/small-wrong-answers.md)
+- [A snapshot or a restore never ends while a running owner cannot flush](0.4.0/snapshot-beside-lost-manifest.md)
 - [A snapshot could not be deleted right after its restore](0.4.0/snapshot-deletion-refused-after-restore.md)
 - [Two brief errors that were two minutes apart failed a long snapshot](0.4.0/snapshot-failure-timer.md)
 - [A snapshot succeeded with a file that the repository had lost](0.4.0/snapshot-reuses-lost-file.md)
@@ -207,13 +277,22 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [The deletion of a snapshot never returned if the repository denied deletions](0.4.0/snapshot_deletion_hangs.md)
 - [A snapshot never ended if its repository denied PUTs](0.4.0/snapshot_denied_put_hangs.md)
 - [A chunk that started like an HTML tag was unreadable on SeaweedFS](0.4.0/sniffed_content_type.md)
+- [A sort by `sum` treated all sums above 2^63 as equal](0.4.0/sort-by-sum-saturates.md)
+- [A bulk of scalar patches is applied in part under a multi-valued sort index](0.4.0/sort-index-tears-bulk.md)
 - [Two sorts over several indexes get 400](0.4.0/sorts-over-several-indexes-get-400.md)
 - [With a limit per key, a split with a merge backlog refused writes for over 10 s](0.4.0/split-refuses-writes-with-key-limit.md)
 - [A scroll skipped a page after a store stall](0.4.0/stalled-scroll-skips-page.md)
+- [A standby below half the write rate stays behind (open)](0.4.0/standby-below-half-the-write-rate.md)
 - [A standby needed twice its shard's space, and never recovered](0.4.0/standby-cannot-adopt-merge.md)
+- [A starved coordinator is replaced during a large mapping change (open)](0.4.0/starved-coordinator-fails-mapping-change.md)
 - [An owner that starved while it installed a manifest kept its shard](0.4.0/starved-installation-keeps-owner.md)
 - [Four faults of the status page](0.4.0/status-page-misleads.md)
+- [A step backward of the wall clock hid a stop of the monotonic clock](0.4.0/step-backward-hides-stop.md)
+- [500 snapshots in the store prevented every backup and clone](0.4.0/store-snapshots-prevent-backups.md)
 - [A store stall used up `gc_deletes`](0.4.0/store-stall-expires-delete.md)
+- [Leads of the stress tester](0.4.0/stress-leads.md)
+- [Health stays green while no flush can be uploaded](0.4.0/stuck-flush-keeps-health-green.md)
+- [A takeover after one admitted bulk exhausts the new owner's memory (open)](0.4.0/takeover-exhausts-memory.md)
 - [A template silently drops `norms: false`](0.4.0/template-drops-norms.md)
 - [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
 - [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
@@ -221,9 +300,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Leads of the clients, core and operator's tools testers](0.4.0/tester-leads.md)
 - [`top_hits` ignores `rescore`](0.4.0/top-hits-ignores-rescore.md)
 - [The tries of fuzzy words and the codes of filtered `knn` counted toward no limit](0.4.0/tries-and-codes-count-toward-no-limit.md)
-- [A bulk of unique terms exhausts a node's memory, again at its replay (open)](0.4.0/unique-terms.md)
+- [A bulk of unique terms exhausts a node's memory, again at its replay](0.4.0/unique-terms.md)
 - [Which events no node can prevent](0.4.0/unpreventable-events.md)
-- [One bulk still blocks a small cache, and then even deletes get 429 (open)](0.4.0/unreserved-space.md)
+- [One bulk still blocks a small cache, and then even deletes get 429](0.4.0/unreserved-space.md)
+- [A restore omitted the writes between a clock's correction and an outage](0.4.0/unstored-clock-correction.md)
 - [`_update_by_query` cannot replace a `geo_point` or `completion` object](0.4.0/update-by-query-refuses-point-object.md)
 - [During an upgrade, four kinds of scripts stored another value than Painless](0.4.0/upgrade-guard-accepts-differing-scripts.md)
 - [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
@@ -231,8 +311,11 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [After the upgrade, a search for a year as a number missed the rows that 0.3.0 found](0.4.0/upgrade-hides-year-number-rows.md)
 - [After an upgrade from cluster version 2, untouched rows start to match](0.4.0/upgrade-repair-changes-matches.md)
 - [Two repairs in the changelog repaired nothing](0.4.0/upgrade-repairs-without-effect.md)
+- [During an upgrade, a scan ends early again after a short pause](0.4.0/upgrade-scroll-skips-page.md)
+- [`PUT /w*/_settings` got 404 beside the deletion of one index](0.4.0/wildcard-change-fails-beside-deletion.md)
 - [Wildcards selected closed indexes](0.4.0/wildcard-changes-closed-indexes.md)
 - [Writes committed after a change of the definition had returned](0.4.0/write-commits-after-block-returns.md)
+- [A write in flight makes a bulk exceed its forecast, so it is applied in part (partly open)](0.4.0/write-in-flight-tears-bulk.md)
 - [A year as a JSON number deleted the wrong rows](0.4.0/year-number-deletes-all-rows.md)
 - [A bound in the first hour of 1970 deleted rows with a year number](0.4.0/year-rows-deleted-with-epoch-bound.md)
 
