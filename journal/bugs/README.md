@@ -48,7 +48,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Concurrent documents for n-grams exhaust a node's memory before their refusal](0.4.0/concurrent-analysis.md)
 - [Concurrent forecasts of scripts exhaust a node's memory](0.4.0/concurrent-forecasts.md)
 - [A final conditional of a script split one bucket in two](0.4.0/conditional-splits-terms-bucket.md)
-- [One client's default chunks of `search_as_you_type` text get 429 (open)](0.4.0/consecutive-chunks-get-429.md)
+- [One client's default chunks of `search_as_you_type` text get 429](0.4.0/consecutive-chunks-get-429.md)
 - [22 statements of the manual of 0.3.0 contradicted others](0.4.0/contradictions-in-the-manual.md)
 - [Failed GETs on the coordinator stopped writes for a minute](0.4.0/coordinator-get-failures-stop-writes.md)
 - [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)

@@ -50,6 +50,8 @@ pub(crate) struct Admission {
     costs: Vec<WriteCost>,
     /// Whether the shards must not refuse its operations.
     is_exempt: bool,
+    /// Whether it has reserved so much of a node's capacity that few such requests exist, and each causes a flush.
+    pub(super) has_large_reservation: bool,
     _reservations: Vec<Reservation>,
 }
 
@@ -271,7 +273,10 @@ impl Gateway {
                 self.forecast_request(index, parts, other_batch_bytes, measures_documents);
             request = Box::pin(forecast).await?;
         }
+        let output_bytes: u64 = (request.forecasts.iter().map(|part| part.cost.output_bytes)).sum();
         Ok(Admission {
+            has_large_reservation: !reservations.is_empty()
+                && output_bytes > compute_output_capacity(&self.config, 0) / MAX_BOUND_DIVISOR,
             costs: Vec::from_iter(request.forecasts.iter().map(|part| part.cost)),
             is_exempt: parts.iter().map(|part| part.operation_count).sum::<u32>() > 1,
             _reservations: reservations,

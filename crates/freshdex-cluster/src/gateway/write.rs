@@ -626,20 +626,23 @@ impl IndexDispatcher {
         if self.admission.is_overloaded() {
             context.last_overload_time = Some(context.now);
         }
-        let timeout = match publication.pressure >= 1.0 {
-            true => OVERLOAD_TIMEOUT,
-            false => context.config.write_timeout,
-        };
         for request in std::mem::take(&mut self.queue) {
-            match request.is_abandoned(context.now) {
-                true => request.fail_request(create_abandonment_error()),
-                false => self.queue.push_back(request),
+            if request.is_abandoned(context.now) {
+                request.fail_request(create_abandonment_error());
+                continue;
             }
-        }
-        while let Some(request) = self
-            .queue
-            .pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)
-        {
+            // The flush of a large bulk can outlast the short timeout, which would refuse even a single client's next one.
+            let timeout =
+                match publication.pressure >= 1.0 && !request.admission.has_large_reservation {
+                    true => OVERLOAD_TIMEOUT,
+                    false => context.config.write_timeout,
+                };
+            let has_waiting_predecessor =
+                (self.queue.back()).is_some_and(|earlier| !earlier.admission.has_large_reservation);
+            if has_waiting_predecessor || context.get_elapsed(request.arrival_time) <= timeout {
+                self.queue.push_back(request);
+                continue;
+            }
             request.fail_request(match is_available {
                 true => Error::overloaded(format!(
                     "the write waited {timeout:?} behind earlier writes, flushes or merges"

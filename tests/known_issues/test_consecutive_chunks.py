@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from cluster_harness import ClusterTest
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 # The default `chunk_size` of the helpers of opensearch-py, which do not retry by default.
@@ -39,6 +39,5 @@ class ConsecutiveChunkTest(ClusterTest):
     def test_chunks_of_short_descriptions_are_applied(self) -> None:
         self.check_chunks(20)
 
-    @expect_failure
     def test_chunks_of_long_descriptions_are_applied(self) -> None:
         self.check_chunks(250)
