@@ -81,7 +81,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A real time in the first seconds of 1970 refused searches with a year number](0.4.0/early-date-refuses-searches.md)
 - [Thousands of indexes cause repeated elections on a starved CPU](0.4.0/elections-with-starved-cpu.md)
 - [A wrongly empty listing deleted a history, or all snapshots of a repository](0.4.0/empty-listings.md)
-- [A rebuild that enabled an object indexed none of its stored values](0.4.0/enabled-object-misses-rows.md)
+- [A rebuild that enables an object indexes none of its stored values (open)](0.4.0/enabled-object-misses-rows.md)
 - [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
 - [`exists` ignored a stored child, so a deletion removed its row](0.4.0/exists-ignores-stored-child.md)
 - [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
@@ -139,6 +139,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Leads of the tester of the fixes to bulks and memory](0.4.0/leads-of-memory-fixes.md)
 - [Leads of the operator's tools tester](0.4.0/leads-of-operator-tools.md)
 - [Leads of the tester of the fixes to deletes, scrolls and confirmations](0.4.0/leads-of-protocol-fixes.md)
+- [Leads of the tester of the fixes to rebuilds, restores and health](0.4.0/leads-of-rebuild-fixes.md)
 - [Leads of the tester of the fixes to scores and scripts](0.4.0/leads-of-script-fixes.md)
 - [A killed gateway's reservation refuses other bulks for 40 s](0.4.0/leaked-reservation.md)
 - [A lenient change by query refused a barcode beside an `integer` field](0.4.0/lenient-change-refused.md)
@@ -189,7 +190,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`query_string` reads `>5 north` and `The*` differently](0.4.0/query-string-differs-from-lucene.md)
 - [`minimum_should_match`, `phrase_slop` and `*` of a query string select other rows](0.4.0/query-string-options-select-other-rows.md)
 - [During an upgrade, a node without the store refused every read and stayed ready](0.4.0/ready-node-refuses-reads-during-upgrade.md)
-- [A write during a rebuild mapped fields that contradicted the rebuild's mapping](0.4.0/rebuild-accepts-unfit-write.md)
+- [A write during a rebuild maps fields that contradict the rebuild's mapping (open)](0.4.0/rebuild-accepts-unfit-write.md)
 - [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
 - [A rebuild into n-grams exhausted a node with many shards](0.4.0/rebuild-into-ngrams-crash-loop.md)
 - [The repair of year numbers skipped a rebuilt `date` field](0.4.0/rebuild-keeps-year-millis.md)

@@ -21,7 +21,7 @@ use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue
 use crate::schema::{FieldKind, MemberId};
 use crate::value::{
     check_pending_dotted_key, check_with_pending_dotted_keys, create_dotted_key_error,
-    extract_charged_values, write_source_json,
+    extract_charged_values,
 };
 pub use crate::value_budget::MAX_DOCUMENT_BYTES;
 use crate::value_budget::ValueBudget;
@@ -243,11 +243,6 @@ fn read_members(
     let check_unmapped_values = |name: &str, value: SourceValue<'_>| {
         if semantics >= SemanticsVersion::V4 {
             Nesting::new(schema, semantics, ConflictPolicy::Refuse).check_member(name, value)?;
-        }
-        if schema.has_pending_objects() && semantics >= SemanticsVersion::V5 {
-            let mut json = Vec::new();
-            write_source_json(&mut json, value);
-            schema.check_pending_objects(name, &JsonValue::parse_text(decode_text(&json)?)?)?;
         }
         match schema.check_unmapped_values(name, value, checks_all_objects) {
             Err(error) if stores_new_fields && error.kind == ErrorKind::UnmappedField => Ok(()),

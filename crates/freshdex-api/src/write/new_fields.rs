@@ -7,16 +7,17 @@
 //! again, and a [`DryRun`] selects the values to map. Apply refuses the update if the row has changed so that it would
 //! write another unmapped value.
 
+use std::collections::BTreeMap;
 use std::convert::identity;
 use std::sync::Arc;
 
 use freshdex_core::cluster_version::ClusterVersion;
-use freshdex_core::json::JsonValue;
-use freshdex_core::mapping::{NewField, map_stored_values};
+use freshdex_core::json::{JsonReader, JsonValue};
+use freshdex_core::mapping::NewField;
 use freshdex_core::operation::{
     Condition, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
 };
-use freshdex_core::{Error, IndexDefinition, Result, Schema};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema};
 
 use super::batch::SourceError;
 use super::decisions::ItemDecisions;
@@ -26,6 +27,10 @@ use super::response::{create_item_error, create_unstable_field_error};
 use super::update::{UpdateForm, create_prediction_error, validate_document};
 use super::{Action, InlineScript, RowRequest};
 use crate::error::ApiError;
+
+/// These bound the memory of [`collect_scalars`]. No mapping has a longer field name or more fields.
+const MAX_STORED_PATH_BYTES: usize = 1024;
+const MAX_STORED_PATH_COUNT: usize = 1 << 16;
 
 /// How often one update is evaluated at most. A new field can change the result of a script in semantics version 3, or
 /// through a dynamic template.
@@ -231,8 +236,30 @@ impl NewFields {
     /// Maps the values of a row that were stored without a mapping. It skips a value that the mapping refuses, and fails
     /// at the limit of fields.
     pub(super) fn add_stored_fields(&mut self, schema: &Schema, source_json: &str) -> Result<()> {
-        map_stored_values(source_json, |add_fields| {
-            self.extend_schema(schema, identity, add_fields)
+        JsonReader::new(source_json).read_object(|reader, name| {
+            let member = JsonValue::read_value(reader)?;
+            let document = JsonValue::Object(vec![(name.clone(), member.clone())]);
+            let result = self.extend_schema(schema, identity, |schema, new_fields| {
+                schema.add_fields_of(&document, new_fields)
+            });
+            if result.is_ok() {
+                return Ok(());
+            }
+            let mut scalars = BTreeMap::new();
+            collect_scalars(&name, member, &mut scalars);
+            // In descending order, the fields of an object precede a scalar at its path.
+            for (path, values) in scalars.into_iter().rev() {
+                let result = self.extend_schema(schema, identity, |schema, new_fields| {
+                    schema.add_widest_field(&path, &values, new_fields)
+                });
+                if result
+                    .as_ref()
+                    .is_err_and(|error| error.kind == ErrorKind::MappingConflict)
+                {
+                    return result;
+                }
+            }
+            Ok(())
         })
     }
 
@@ -357,6 +384,29 @@ pub fn list_returned_fields(
         }
     }
     fields.documents
+}
+
+/// Adds the scalars within `value`, which is at `path`, to `scalars` by their dotted paths.
+fn collect_scalars<'a>(
+    path: &str,
+    value: JsonValue<'a>,
+    scalars: &mut BTreeMap<String, Vec<JsonValue<'a>>>,
+) {
+    match value {
+        _ if path.len() > MAX_STORED_PATH_BYTES || scalars.len() > MAX_STORED_PATH_COUNT => {}
+        JsonValue::Null => {}
+        JsonValue::Object(members) => {
+            for (key, child) in members {
+                collect_scalars(&format!("{path}.{key}"), child, scalars);
+            }
+        }
+        JsonValue::Array(elements) => {
+            for element in elements {
+                collect_scalars(path, element, scalars);
+            }
+        }
+        _ => scalars.entry(path.to_owned()).or_default().push(value),
+    }
 }
 
 /// Maps each value of the documents of `item`.

@@ -4,8 +4,6 @@
 //! The shards' progress is in their logs and the task is in the catalog, so this keeps no state. It runs on the coordinator's
 //! node. That only avoids duplicate work: each action names the version that it applies to.
 
-mod stored_fields;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +18,6 @@ use freshdex_core::service::{Index, Service, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, Result, Timestamp};
 use futures::future::{join_all, join3, try_join_all};
 
-use self::stored_fields::{RowScans, find_scan_version};
 use super::Gateway;
 use crate::catalog::ShardKey;
 use crate::replica::requests::RebuildProgressRequest;
@@ -110,11 +107,9 @@ impl Gateway {
         .await
     }
 
-    async fn advance_rebuilds(self: &Arc<Self>) {
-        let mut scans = RowScans::new();
+    async fn advance_rebuilds(&self) {
         loop {
             let indexes = self.list_supervised_indexes(has_running_rebuild);
-            self.update_row_scans(&mut scans, &indexes);
             if indexes.is_empty() {
                 self.endpoint.catalog_signal.notified().await;
                 continue;
@@ -182,8 +177,7 @@ impl Gateway {
         } else if let Some(reason) = shards.iter().find_map(|shard| shard.failure.clone()) {
             let redacted = UnfitRow::parse_reason(&reason).map(|row| row.format_reason());
             RebuildAction::Abort(version, RebuildOutcome::Failed(redacted.unwrap_or(reason)))
-        } else if shards.iter().all(|shard| shard.is_complete) && find_scan_version(index).is_none()
-        {
+        } else if shards.iter().all(|shard| shard.is_complete) {
             // Every later read then sees the complete fields. The batch also follows each one that was validated without
             // them, and such a one makes its shard incomplete again if a value does not fit.
             let timestamp = self.commit_empty_batch(index).await?;

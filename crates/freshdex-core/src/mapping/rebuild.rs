@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::NewField;
 use super::rebuild_body::remove_unchanged_parts;
 use super::rebuild_target::{FieldSources, RebuildTarget};
 use crate::schema::history::{SchemaChange, SchemaVersion};
@@ -12,7 +11,7 @@ use crate::schema::placeholder::FIRST_PLACEHOLDER_ID;
 use crate::schema::rebuild::{
     FieldStage, PendingMapping, RebuildOutcome, RebuildTask, Replacement,
 };
-use crate::schema::{Dynamic, FieldInput, Member, MemberId};
+use crate::schema::{FieldInput, Member, MemberId};
 use crate::{Error, FieldId, IndexDefinition, Result, Schema};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -44,8 +43,6 @@ pub enum RebuildAction {
     Finish { task_number: u64 },
     /// Replaces the reason of a failed task by one without data that its index no longer has. It needs cluster version 5.
     Redact { task_number: u64, reason: String },
-    /// Adds the fields that a [`super::StoredFieldCollector`] has found in all rows since this version. It needs cluster version 5.
-    MapStoredValues(SchemaVersion, Vec<Vec<NewField>>),
 }
 
 impl IndexDefinition {
@@ -83,8 +80,8 @@ impl IndexDefinition {
             RebuildAction::Complete(version) | RebuildAction::Switch(version)
                 if pending_version == Some(*version) =>
             {
+                let outcome = definition.complete_rebuild();
                 let ends_task = matches!(action, RebuildAction::Complete(_));
-                let outcome = definition.complete_rebuild(!ends_task);
                 outcome
                     .map(|outcome| outcome.filter(|_| ends_task))
                     .unwrap_or_else(|error| {
@@ -112,20 +109,6 @@ impl IndexDefinition {
                 }
                 None
             }
-            RebuildAction::MapStoredValues(version, documents) => {
-                if (self.schema.find_running_task()).is_some_and(|task| task.needs_scan)
-                    && self.schema.get_last_rebuild_version() == *version
-                {
-                    let extended = match pending_version {
-                        Some(_) => self.extend_pending_mapping(documents),
-                        None => self.extend_switched_mapping(documents),
-                    };
-                    // A field that cannot be pending, such as a vector, is left to the scan after the switch.
-                    definition = extended.unwrap_or(definition);
-                    definition.schema.set_needs_scan(false);
-                }
-                None
-            }
             RebuildAction::Complete(_) | RebuildAction::Switch(_) | RebuildAction::Abort(..) => {
                 None
             }
@@ -150,10 +133,15 @@ impl IndexDefinition {
             )));
         }
         let request_json = &remove_unchanged_parts(self, request_json)?;
-        let target = self.choose_target(request_json, is_version_5)?;
-        let needs_scan = is_version_5 && self.schema.may_have_values_for(&target.schema);
-        self.schema
-            .add_pending_fields(&target, request_json, is_version_5)?;
+        let mut target = RebuildTarget::new(self, request_json, false)?;
+        // The earlier version remains if a rebuild cannot replace one of the fields that depend on it.
+        if is_version_5
+            && target.schema.has_outdated_tokens()
+            && let Ok(latest_target) = RebuildTarget::new(self, request_json, true)
+        {
+            target = latest_target;
+        }
+        self.schema.add_pending_fields(&target, request_json)?;
         let previous_task = self.schema.rebuild_task.take().filter(|_| is_version_5);
         self.schema.rebuild_task = Some(Box::new(RebuildTask {
             number,
@@ -161,53 +149,13 @@ impl IndexDefinition {
             attempt_count: 1,
             end: None,
             index_patterns: None,
-            needs_scan,
             predecessors: previous_task.map_or_else(Vec::new, |task| task.into_predecessors()),
         }));
         Ok(())
     }
 
-    fn choose_target(&self, request_json: &str, is_version_5: bool) -> Result<RebuildTarget> {
-        let target = RebuildTarget::new(self, request_json, false)?;
-        // The earlier version remains if a rebuild cannot replace one of the fields that depend on it.
-        if is_version_5
-            && target.schema.has_outdated_tokens()
-            && let Ok(latest_target) = RebuildTarget::new(self, request_json, true)
-        {
-            return Ok(latest_target);
-        }
-        Ok(target)
-    }
-
-    /// Returns the definition in which the rebuild starts again with the fields of `documents`, if it lacks any.
-    fn extend_pending_mapping(&self, documents: &[Vec<NewField>]) -> Result<Self> {
-        let mut definition = self.clone();
-        if !documents.is_empty() {
-            let old_json = &self.schema.get_pending_mapping().request_json;
-            let old_target = RebuildTarget::new(self, old_json, false)?;
-            let request_json = old_target.extend_request(old_json, documents)?;
-            let target = self.choose_target(&request_json, true)?;
-            definition.schema.retire_pending_fields();
-            (definition.schema).add_pending_fields(&target, &request_json, true)?;
-        }
-        Ok(definition)
-    }
-
-    /// Returns the definition with the fields of `documents`, which the pass after the switch then feeds.
-    fn extend_switched_mapping(&self, documents: &[Vec<NewField>]) -> Result<Self> {
-        let mut definition = self.add_new_fields(documents)?;
-        let schema = &mut definition.schema;
-        schema.raise_analysis_version(&self.schema);
-        // A write may have mapped one of the fields first.
-        if schema.get_version() > schema.get_last_rebuild_version() {
-            schema.start_replacement();
-            schema.get_replacement().analysis = Some(schema.settings.analysis.clone());
-        }
-        Ok(definition)
-    }
-
     /// Returns `None` if the rebuild has started again, because the mapping or the settings have changed meanwhile.
-    fn complete_rebuild(&mut self, is_version_5: bool) -> Result<Option<RebuildOutcome>> {
+    fn complete_rebuild(&mut self) -> Result<Option<RebuildOutcome>> {
         let request_json = self.schema.get_pending_mapping().request_json.clone();
         let analysis = &self.schema.get_pending_mapping().analysis;
         let has_latest_analysis = analysis.has_latest_version();
@@ -215,8 +163,6 @@ impl IndexDefinition {
         if self.schema.has_pending_fields_of(&target) {
             self.schema.adopt_target(&target)?;
             self.mappings_json = target.mappings_json;
-            let needs_scan = is_version_5 && self.schema.may_have_values_for(&self.schema);
-            self.schema.set_needs_scan(needs_scan);
             return Ok(Some(RebuildOutcome::Completed));
         }
         if let Some(task) = &mut self.schema.rebuild_task {
@@ -228,8 +174,7 @@ impl IndexDefinition {
             task.attempt_count += 1;
         }
         self.schema.retire_pending_fields();
-        self.schema
-            .add_pending_fields(&target, &request_json, is_version_5)?;
+        self.schema.add_pending_fields(&target, &request_json)?;
         Ok(None)
     }
 }
@@ -239,12 +184,6 @@ impl Schema {
         self.pending_mapping
             .as_deref()
             .expect("a rebuild is running")
-    }
-
-    fn set_needs_scan(&mut self, needs_scan: bool) {
-        if let Some(task) = &mut self.rebuild_task {
-            task.needs_scan = needs_scan;
-        }
     }
 
     fn list_pending_fields(&self) -> Vec<FieldId> {
@@ -309,12 +248,7 @@ impl Schema {
         })
     }
 
-    fn add_pending_fields(
-        &mut self,
-        target: &RebuildTarget,
-        request_json: &str,
-        is_version_5: bool,
-    ) -> Result<()> {
+    fn add_pending_fields(&mut self, target: &RebuildTarget, request_json: &str) -> Result<()> {
         let added_count = target.new_field_ids.len().max(target.schema.members.len());
         if self.fields.len().max(self.members.len()) + added_count > MAX_FIELD_ID_COUNT {
             return Err(Error::invalid_request(format!(
@@ -347,16 +281,7 @@ impl Schema {
             let target_id = target.schema.find_field(&self.get_field(field_id).name)?;
             pending_ids.get(&target_id).copied()
         };
-        let mut objects = target.schema.objects.clone();
-        let needs_templates =
-            (objects.values()).any(|object| object.dynamic == Some(Dynamic::StrictAllowTemplates));
-        objects.retain(|path, object| is_version_5 && self.objects.get(path) != Some(object));
         self.pending_mapping = Some(Box::new(PendingMapping {
-            dynamic_rules: match needs_templates && !objects.is_empty() {
-                true => target.schema.dynamic_rules.clone(),
-                false => Default::default(),
-            },
-            objects,
             version: self.get_version(),
             request_json: request_json.to_owned(),
             analysis: target.schema.settings.analysis.clone(),

@@ -6,10 +6,10 @@ use freshdex_analysis::Section;
 
 use super::properties::{SchemaBuilder, get_type_name};
 use super::stored_only::is_disabled;
-use super::update::{restore_dotted_names, wrap_property};
+use super::update::restore_dotted_names;
 use super::{
-    NewField, check_mappings_size, create_conflict_error, create_unsupported_error,
-    flatten_settings, nest_dotted_names, parse_optional_body,
+    check_mappings_size, create_conflict_error, create_unsupported_error, flatten_settings,
+    nest_dotted_names, parse_optional_body,
 };
 use crate::json::JsonValue;
 use crate::schema::options::WRITE_BLOCK_KEY;
@@ -188,23 +188,6 @@ impl RebuildTarget {
             retired_field_ids,
         })
     }
-
-    /// Returns `request_json`, which has resulted in this target, with each field of `documents` that the target lacks.
-    pub fn extend_request(
-        mut self,
-        request_json: &str,
-        documents: &[Vec<NewField>],
-    ) -> Result<String> {
-        let mut body = parse_optional_body(request_json.as_bytes())?;
-        let mappings = body.get_or_insert_member("mappings", JsonValue::Object(Vec::new()));
-        for field in documents.iter().flatten() {
-            if self.schema.add_new_field(field, &mut Vec::new())? {
-                let mapping = JsonValue::parse_request(&field.mapping_json)?;
-                replace_properties(mappings, wrap_property(&field.path, mapping))?;
-            }
-        }
-        Ok(body.to_string())
-    }
 }
 
 fn compare_schemas(live: &Schema, target: &Schema) -> Result<(Vec<FieldId>, BTreeSet<FieldId>)> {
@@ -229,10 +212,7 @@ fn compare_schemas(live: &Schema, target: &Schema) -> Result<(Vec<FieldId>, BTre
             new_prefix = Some(format!("{}.", field.name));
         }
         target_sources.check_field(target_id)?;
-        // An object that the live mapping has gained since the rebuild's start does not fail it.
-        if live.find_pending_field(&field.name).is_none() {
-            check_shape(&field.name, live)?;
-        }
+        check_shape(&field.name, live)?;
         new_ids.push(target_id);
     }
     for &field_id in &retired_ids {

@@ -141,7 +141,7 @@ pub(super) fn restore_dotted_names(schema: &Schema, path: &str, mapping: &mut Js
 }
 
 /// Returns the mapping of an object that has only `mapping`, at the dotted `path` below it.
-pub(super) fn wrap_property<'a>(path: &str, mapping: JsonValue<'a>) -> JsonValue<'a> {
+fn wrap_property<'a>(path: &str, mapping: JsonValue<'a>) -> JsonValue<'a> {
     path.rsplit('.').fold(mapping, |mapping, name| {
         let properties = JsonValue::Object(vec![(name.to_owned().into(), mapping)]);
         JsonValue::Object(vec![("properties".into(), properties)])

@@ -12,10 +12,8 @@ use freshdex_analysis::AnalysisSettings;
 use serde::{Deserialize, Serialize};
 
 pub use self::packing::PackedParts;
-use super::dynamic_rules::DynamicRules;
-use super::encoding::is_default;
 use super::history::SchemaVersion;
-use super::{Field, FieldId, FieldInput, MemberId, ObjectMapping, Schema};
+use super::{Field, FieldId, FieldInput, MemberId, Schema};
 use crate::Timestamp;
 
 /// Starts the name of each field that is not live. No mapped name has an empty segment.
@@ -41,12 +39,6 @@ pub struct PendingMapping {
     pub analysis: AnalysisSettings,
     /// For each live field that will be retired, the pending one that gets its name.
     pub successors: BTreeMap<FieldId, Option<FieldId>>,
-    /// The objects that it adds or changes, by path. From cluster version 5.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub objects: BTreeMap<String, ObjectMapping>,
-    /// Its rules, if it has `objects` and uses [`super::Dynamic::StrictAllowTemplates`].
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub dynamic_rules: DynamicRules,
 }
 
 /// The parts of a schema before a version that did not only append to them.
@@ -74,9 +66,6 @@ pub struct RebuildTask {
     /// Those of the API key that has started it, which are empty without a limit. `None` below cluster version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub index_patterns: Option<Vec<String>>,
-    /// Whether it waits for [`crate::mapping::RebuildAction::MapStoredValues`]. From cluster version 5.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub needs_scan: bool,
     /// The last earlier tasks of the index, newest first, whose clients may still wait. From cluster version 5.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<RebuildTask>,
