@@ -212,7 +212,8 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let mut response = result.unwrap_or_else(|error| error.to_response());
-            let on_sent = response.on_sent.take();
+            // The first write to a connection that the client has closed still succeeds.
+            let on_sent = (response.on_sent.take()).filter(|_| !connection.has_input_ended());
             let scroll_id = (response.advanced_scroll_id).filter(|_| response.has_scroll_hits);
             let outcome = self
                 .wait_for_client(

@@ -6,3 +6,5 @@
 - **Fix:** the guard of a page with hits travels in `Response::on_sent`, and reports the delivery once the whole response is written to the socket.
 - **Test:** `test_page_reported_before_sent.py`.
 - **Cost:** a concurrent request with the first id also waits while the previous page is written, and gets 404 if that takes over 5 s.
+- **A second case:** `test_repetition_skips_no_page_after_the_upgrade` then failed once. By the code, a resumed node can have the page before its runtime has noticed the closed connection, and its first write still succeeds.
+  The node now asks the kernel whether the input has ended. That test passed 8 of 8 concurrent runs afterward, which does not prove the cause. A TLS client's closing alert hides the end from that check.

@@ -292,6 +292,18 @@ impl Connection {
         Poll::Ready(check_received_bytes(buffer.filled().len()))
     }
 
+    /// Asks the kernel whether the input has ended, which the runtime may not have noticed yet, as after a pause.
+    pub fn has_input_ended(&self) -> bool {
+        let socket = match &self.stream {
+            Stream::Left(socket) => socket,
+            Stream::Right(stream) => stream.get_ref().0,
+        };
+        match socket2::SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]) {
+            Ok(byte_count) => byte_count == 0,
+            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
+        }
+    }
+
     /// Runs `handler`, and meanwhile watches for the end of the input. A large pipelined request hides that.
     pub fn run_watched<F: Future>(
         &mut self,
