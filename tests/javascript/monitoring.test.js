@@ -66,7 +66,8 @@ test("the merge lag alert fires for a backlog, and not for deferred flushes at d
     values: Array.from({ length: 61 }, (_, step) => getLagSeconds(step * 15)).join(" "),
   });
   const quietSeries = [0, 1, 2].map((shard) => createSeries("quiet", shard, (time) => (time + shard * 100) % 300));
-  const expression = 'count by (index) (max_over_time(ALERTS{alertname="FreshdexMergeLagHigh", alertstate="firing"}[15m]))';
+  const expression =
+    'count by (index) (max_over_time(ALERTS{alertname="FreshdexMergeLagHigh", alertstate="firing"}[15m]))';
   const ruleTest = {
     interval: "15s",
     input_series: [...quietSeries, createSeries("paused", 0, (time) => time)],
