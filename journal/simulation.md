@@ -165,3 +165,8 @@ environment variable. All of them take 80 minutes of CPU. Eleven were not caught
 
 **Reproductions.** 116 of the 117 scripts of [the earlier bugs](bugs/README.md) pass on `865a8318`. The other is [open by choice](bugs/new-upgrade-opens-lost-shard.md).
 No script needed the new log's paths. The one for pgsync needed the settings that the manual now gives.
+
+## A wrong 404 for a table file
+
+After the schedules had changed, seed 125 failed with `TableLost` for a write. A burst of injected 404s had covered a shard's table files during a split, which a node cannot tell from their loss.
+The check accepted that 503 after a removal, a corruption or an empty listing, and now also after such a 404. The refused write must still never be applied.

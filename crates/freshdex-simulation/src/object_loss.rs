@@ -12,7 +12,7 @@ use freshdex_wal::{LogPosition, is_link_size};
 use crate::store::ObjectKind;
 
 thread_local! {
-    /// This thread's simulation has removed a table file, or has hidden one from a listing.
+    /// This thread's simulation has removed a table file, or has hidden one from a listing or a GET.
     pub(crate) static HAS_LOST_TABLE_FILE: Cell<bool> = const { Cell::new(false) };
 }
 
