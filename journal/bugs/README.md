@@ -281,6 +281,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A sort by `sum` treated all sums above 2^63 as equal](0.4.0/sort-by-sum-saturates.md)
 - [A bulk of scalar patches is applied in part under a multi-valued sort index](0.4.0/sort-index-tears-bulk.md)
 - [Two sorts over several indexes get 400](0.4.0/sorts-over-several-indexes-get-400.md)
+- [The recovery of a full cache left its shard red](0.4.0/space-recovery-leaves-shard-red.md)
 - [With a limit per key, a split with a merge backlog refused writes for over 10 s](0.4.0/split-refuses-writes-with-key-limit.md)
 - [A scroll skipped a page after a store stall](0.4.0/stalled-scroll-skips-page.md)
 - [A standby below half the write rate stays behind (open)](0.4.0/standby-below-half-the-write-rate.md)

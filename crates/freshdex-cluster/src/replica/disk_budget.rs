@@ -89,6 +89,13 @@ impl DiskUsage {
         (self.free_bytes).saturating_sub(self.pending_bytes + UNUSED_BYTES)
     }
 
+    /// Returns the space that is lacking to download `new_bytes` after deleting `old_bytes`. Flushes may have used the
+    /// space that a download must leave free.
+    pub(super) fn count_lacking_bytes(&self, old_bytes: u64, new_bytes: u64) -> u64 {
+        (new_bytes + self.pending_bytes + UNUSED_BYTES)
+            .saturating_sub(self.free_bytes.saturating_add(old_bytes))
+    }
+
     fn get_available_bytes(&self, purpose: SpacePurpose) -> u64 {
         match purpose {
             SpacePurpose::Flush => u64::MAX,

@@ -134,10 +134,8 @@ impl Maintainer<'_> {
         let installed = &self.storage.get_manifest().table;
         let table =
             (edits.iter()).try_fold(installed.clone(), |table, edit| table.apply_edit(edit))?;
-        let free_bytes = self.host.disk_budget.get_usage().get_unreserved_bytes();
-        match sum_file_bytes(&table)
-            .saturating_sub(sum_file_bytes(installed).saturating_add(free_bytes))
-        {
+        let usage = self.host.disk_budget.get_usage();
+        match usage.count_lacking_bytes(sum_file_bytes(installed), sum_file_bytes(&table)) {
             0 if self.find_recovery_obstacle().is_none() => Ok((kind, edits)),
             0 => Err(Error::internal("freeing space was interrupted").into()),
             missing_bytes => Err(Error::internal(format!(
