@@ -28,3 +28,12 @@ No existing test is weaker.
 - `Pausing merges pauses it` does not hold for the scans, which run during the pause.
 - A rebuild to `strict` succeeds although rows have unmapped values. A script that changes such an object then gets 400. The earlier build is the same.
 - A rebuild of one analyzer now fails if unrelated stored values vary in type. The journal records that as a cost.
+
+## A second reader of the last changes
+
+From the code alone:
+
+- The simulation counts a 404 for a table file's PUT or DELETE as a loss too, which excuses `TableLost` in more runs than it must.
+- `gateway/staging.rs` and `gateway/delete_lease.rs` still wait for the query timeout on the write path.
+- A page that counts as undelivered is still sent, so a client that half-closes its connection at that moment can get it twice.
+- `tests/api/query.rs` builds the expected query of `knn_score` with the product's own function.
