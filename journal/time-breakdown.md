@@ -2,7 +2,7 @@
 
 **The full size was not run**, because no cluster of separate machines was available. This is the [local peak](../docs/performance.md#one-machine): eight nodes, the store and the load generator on one
 32-core AMD EPYC virtual machine, with 8M rows in 4 shards on tmpfs instead of 60M on eight machines. It takes 250,000 writes/s + 15,000 searches/s for 60 s.
-The build is `4ea1be47`, shortly before release 0.4.0, with its default: a GET confirms each search. The figures are from the quietest of three runs, with the other two in parentheses.
+The build is `4ea1be47`, before the [later fixes](#after-the-later-fixes) of release 0.4.0, with its default: a GET confirms each search. The figures are from the quietest of three runs, with the other two in parentheses.
 
 | | Write | Search |
 |---|---|---|
@@ -34,6 +34,56 @@ Without the GET, the same model gives 66 / 86 ms. It leaves out that the shards 
 
 That is the limit at this request rate. No number of duplicate requests could take less than 30 ms.
 **The service level of 100 ms is below the model's p99**, so less CPU time cannot restore it while [the GET](bugs/0.4.0/rejected-coordinator-loses-write.md) follows the PUT.
+
+## After the later fixes
+
+`0524dea8` is 101 commits after `4ea1be47`. It alternated with 0.3.0 (`2236c5e1`), which ran first, on an otherwise idle 32-core AMD EPYC virtual machine, with default settings and no discarded run.
+Each commit's own release build was also the store and the load generator. The seeds were 1, 2 and 3:
+
+```sh
+cargo build --release
+scripts/measure-node.sh --seed "$seed" --output-dir /dev/shm/peak --node-cpus "$(printf '0-31 %.0s' {1..8})" --client-cpus 0-31 --store-cpus 0-31 \
+    --node-flags "--cores 4" --load-flags "--shards 4" --rows 8000000 "peak --write-rate 250000 --warmup 10s --duration 60s"
+```
+
+| | `0524dea8` | 0.3.0 |
+|---|---|---|
+| Writes/s | 250,645, 248,965, 250,062 | 250,336, 250,776, 249,067 |
+| Searches/s | 15,001, 14,991, 15,002 | 15,000, 15,006, 15,024 |
+| Refused, failed or wrong | 0, 0, 0 | 0, 0, 0 |
+| Write p50, ms | 112.1, 112.6, 112.6 | 80.9, 80.9, 80.4 |
+| Write p99 of the run, ms | 151.6, 152.6, 148.5 | 100.4, 98.8, 98.3 |
+| Write p99 of the worst window, ms | 156.7, 157.7, 153.6 | 102.4, 99.3, 98.8 |
+| Keyword p50, ms | 31.5, 31.6, 31.4 | 6.9, 6.8, 6.9 |
+| Search p99 of the worst window and class, ms | 45.8, 45.8, 45.6 | 17.8, 16.3, 16.2 |
+| Busy cores of the nodes | 19.05, 19.03, 19.34 | 15.64, 14.87, 15.01 |
+| CPU time per write, µs | 60.1, 60.4, 61.1 | 46.8, 44.3, 44.7 |
+| CPU time per keyword search on the shards, µs | 385, 388, 389 | 377, 363, 358 |
+| PUT/s | 423, 420, 417 | 422, 421, 421 |
+| GET/s | 211, 211, 211 | 115, 114, 115 |
+| Start and load of the 8M rows, s | 43, 43, 43 | 50, 41, 42 |
+| CPU time that the host withheld during the load and the run, s | 1.3, 1.1, 1.0 | 5.8, 0.7, 1.0 |
+
+Against the quietest run of `4ea1be47` below, the medians have **24 ms more in the write p99 and 13% more busy cores**. The write p50 is 2 ms higher, and the searches' latencies are equal.
+The two commits did not alternate with each other, but 0.3.0 had a write p99 of 98-99 ms and 15.0 cores in that comparison's quietest run and in this one's medians.
+The growth was not traced to a change. The stages, the thread classes and `--trust-voters` were not measured on `0524dea8`.
+
+## The comparison of `4ea1be47`
+
+The three settings alternated, with the same command, and no request was refused or failed. The p99s are those of the worst window and class.
+
+| | `4ea1be47` | `4ea1be47` with `--trust-voters` | 0.3.0 |
+|---|---|---|---|
+| Write p50, ms | 112, 111, 111 | 111, 111, 110 | 84, 81, 80 |
+| Write p99, ms | 138, 135, 133 | 135, 134, 135 | 115, 101, 98 |
+| Keyword p50, ms | 31.6, 31.4, 31.6 | 7.2, 6.9, 6.8 | 8.9, 6.9, 6.9 |
+| Search p99, ms | 46, 45, 46 | 17, 16, 16 | 35, 18, 17 |
+| Busy cores | 17.7, 17.6, 16.8 | 17.9, 18.0, 17.5 | 17.8, 15.4, 15.0 |
+| PUT/s | 418, 418, 420 | 420, 420, 420 | 418, 417, 421 |
+| GET/s | 212, 212, 212 | 211, 212, 212 | 114, 114, 116 |
+| CPU time that the host withheld in the 120-130 s of the load and the run, s | 45, 2, 1 | 7, 3, 1 | 87, 21, 1 |
+
+In the third runs, which were the quietest, `4ea1be47` added 30 ms to a write's p50 and 35 ms to its p99. It took 12% more CPU time than 0.3.0, and 16% more with `--trust-voters`.
 
 ## Before searches waited for a GET
 
