@@ -164,7 +164,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An overloaded shard applied bulks in part](0.4.0/overloaded-shard-tears-bulk.md)
 - [A small node refuses writes for memory that its data do not use (open)](0.4.0/overwrites-exhaust-heap.md)
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
-- [A page counts as delivered before its forwarding node has sent it](0.4.0/page-reported-before-sent.md)
+- [A page counts as delivered before its forwarding node has sent it (open)](0.4.0/page-reported-before-sent.md)
 - [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
 - [A bulk of plain patches is applied in part after scripts have changed its rows' children](0.4.0/patched-children.md)
@@ -247,6 +247,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A removed map entry lost its value](0.4.0/script-map-entry-loses-value.md)
 - [A script's maps had another order than in Painless, and some failing scripts ran](0.4.0/script-maps-differ-from-painless.md)
 - [Capitalizing a title destroyed a leading emoji](0.4.0/script-replaces-surrogate-half.md)
+- [An aggregation's script values exhaust a node of 2 GiB again (open)](0.4.0/script-values-exhaust-memory.md)
 - [`search_after` skipped rows if the sort field's type differed](0.4.0/search-after-mixed-types.md)
 - [Concurrent bulks into `search_as_you_type` exhausted the memory](0.4.0/search-as-you-type-load-oom.md)
 - [Leads about searches](0.4.0/search-leads.md)

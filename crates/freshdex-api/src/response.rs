@@ -28,8 +28,8 @@ pub struct Response {
     pub advanced_scroll_id: Option<ContextId>,
     /// Whether the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
     pub has_scroll_hits: bool,
-    /// Runs once the whole response is written to the socket, and is dropped otherwise.
-    pub on_sent: Option<SendCallback>,
+    /// Runs before the response is written to an open connection, and is dropped otherwise.
+    pub on_send: Option<SendCallback>,
 }
 
 pub fn create_response(
@@ -45,7 +45,7 @@ pub fn create_response(
         is_reserved: false,
         advanced_scroll_id: None,
         has_scroll_hits: false,
-        on_sent: None,
+        on_send: None,
     }
 }
 

@@ -213,7 +213,11 @@ impl Worker {
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let mut response = result.unwrap_or_else(|error| error.to_response());
             // The first write to a connection that the client has closed still succeeds.
-            let on_sent = (response.on_sent.take()).filter(|_| !connection.has_input_ended());
+            if let Some(on_send) = response.on_send.take()
+                && !connection.has_input_ended()
+            {
+                on_send();
+            }
             let scroll_id = (response.advanced_scroll_id).filter(|_| response.has_scroll_hits);
             let outcome = self
                 .wait_for_client(
@@ -221,9 +225,6 @@ impl Worker {
                     &Cell::new(false),
                 )
                 .await;
-            if let Some(on_sent) = on_sent.filter(|_| !connection.has_unsent_response) {
-                on_sent();
-            }
             let traffic = connection.take_traffic();
             self.server.api.metrics.record_traffic(traffic);
             if let Some(id) = scroll_id.filter(|_| connection.has_unsent_response) {

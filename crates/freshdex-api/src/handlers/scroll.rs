@@ -146,10 +146,10 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
     // The client may have left while this process was paused.
     request.run_while_connected(async {}).await?;
     let has_scroll_hits = result.as_ref().is_ok_and(has_hits);
-    let mut on_sent: Option<SendCallback> = None;
+    let mut on_send: Option<SendCallback> = None;
     match &result {
         Ok(response) if response.status == StatusCode::OK => match has_scroll_hits {
-            true => on_sent = Some(Box::new(move || delivery.report_delivery())),
+            true => on_send = Some(Box::new(move || delivery.report_delivery())),
             false => delivery.report_delivery(),
         },
         // The scroll's process has refused the request, so there is no lost page to close the scroll for.
@@ -164,7 +164,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
             has_scroll_hits,
-            on_sent,
+            on_send,
             ..result?
         }),
     }
