@@ -79,7 +79,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A drained coordinator won every election on a slow store (partly fixed)](0.4.0/drained-coordinator-wins-on-slow-store.md)
 - [The shown `earliest_time` was often outside the history](0.4.0/earliest-time-expires.md)
 - [A real time in the first seconds of 1970 refused searches with a year number](0.4.0/early-date-refuses-searches.md)
-- [Thousands of indexes cause repeated elections on a starved CPU](0.4.0/elections-with-starved-cpu.md)
+- [Thousands of indexes cause repeated elections on a starved CPU (open)](0.4.0/elections-with-starved-cpu.md)
 - [A wrongly empty listing deleted a history, or all snapshots of a repository](0.4.0/empty-listings.md)
 - [A rebuild that enables an object indexes none of its stored values (open)](0.4.0/enabled-object-misses-rows.md)
 - [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
@@ -159,7 +159,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A completed rebuild got 504 if another one started within 100 ms](0.4.0/next-rebuild-hides-outcome.md)
 - [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
 - [A new export of a 0.1.0 cluster does not import into an index with its mapping (open)](0.4.0/old-export-existing-index.md)
-- [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows](0.4.0/old-index-misses-copied-address.md)
+- [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows (open)](0.4.0/old-index-misses-copied-address.md)
 - [An index of 0.1.0 with `index_phrases` refuses write blocks, analyzers and rebuilds](0.4.0/old-index-refuses-settings.md)
 - [An overloaded shard applied bulks in part](0.4.0/overloaded-shard-tears-bulk.md)
 - [A small node refuses writes for memory that its data do not use (open)](0.4.0/overwrites-exhaust-heap.md)
@@ -178,7 +178,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
 - [A bulk's patch of one coordinate gets 429 if a new field follows it (open)](0.4.0/point-patch-before-new-field.md)
 - [A patch of one coordinate gets 400 beside a new field](0.4.0/point-patch-refusal.md)
-- [A lost object of a pool lost acknowledged writes silently](0.4.0/pools-lose-writes.md)
+- [A lost object of a pool lost acknowledged writes silently (partly open)](0.4.0/pools-lose-writes.md)
 - [A phrase prefix under `index_prefixes` ranked by words outside of the phrase](0.4.0/prefix-ranking.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
 - [After a split, a purge returned 200 and kept the deleted row](0.4.0/purge-after-split-keeps-row.md)
@@ -263,10 +263,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A snapshot of an upgraded cluster stopped the backups of a cluster of 0.3.0](0.4.0/shared-repository-of-two-releases.md)
 - [Threads that share a scroll got the same pages](0.4.0/shared-scroll.md)
 - [With a short `gc_deletes`, a bulk for two indexes gets 504 without a fault](0.4.0/short-delete-retention.md)
-- [`export --skip-red-shards` saved nothing unless the damage was a missing table file](0.4.0/skip-red-shards-exports-nothing.md)
+- [`export --skip-red-shards` saved nothing unless the damage was a missing table file (partly open)](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
 - [Slow deletes extend `gc_deletes` by more than half (open)](0.4.0/slow-deletes-extend-retention.md)
-- [Shards still move 15 s after a fault on a store with a limit per key](0.4.0/slow-rebalancing-with-key-limit.md)
+- [Shards still move 15 s after a fault on a store with a limit per key (open)](0.4.0/slow-rebalancing-with-key-limit.md)
 - [A few errors make a restore from a slow repository start over repeatedly](0.4.0/slow-repository.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
 - [Small differences that the clients tester saw](0.4.0/small-differences-of-clients.md)
@@ -312,7 +312,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
 - [During an upgrade, a script that copies a map of `params` got 400](0.4.0/upgrade-guard-refusal.md)
 - [After the upgrade, a search for a year as a number missed the rows that 0.3.0 found](0.4.0/upgrade-hides-year-number-rows.md)
-- [After an upgrade from cluster version 2, untouched rows start to match](0.4.0/upgrade-repair-changes-matches.md)
+- [After an upgrade from cluster version 2, untouched rows start to match (open)](0.4.0/upgrade-repair-changes-matches.md)
 - [Two repairs in the changelog repaired nothing](0.4.0/upgrade-repairs-without-effect.md)
 - [During an upgrade, a scan ends early again after a short pause](0.4.0/upgrade-scroll-skips-page.md)
 - [`PUT /w*/_settings` got 404 beside the deletion of one index](0.4.0/wildcard-change-fails-beside-deletion.md)

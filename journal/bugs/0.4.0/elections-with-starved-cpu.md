@@ -1,4 +1,4 @@
-# Thousands of indexes cause repeated elections on a starved CPU
+# Thousands of indexes cause repeated elections on a starved CPU (open)
 
 **Open.** Found by the availability tester: three nodes with 2,000 indexes shared one CPU with four busy loops for 60 s. With 10 indexes there was no election.
 

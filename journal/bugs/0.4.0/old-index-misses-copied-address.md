@@ -1,4 +1,4 @@
-# In an index from before 0.2.0, a search of a `copy_to` target silently misses rows
+# In an index from before 0.2.0, a search of a `copy_to` target silently misses rows (open)
 
 - **Found by:** the suspects tester.
 - **Symptom:** a template gave an `ip` field a `copy_to`, and was deleted before the upgrade. A search of the target counts 0 rows, with status 200.

@@ -1,4 +1,4 @@
-# A lost object of a pool lost acknowledged writes silently
+# A lost object of a pool lost acknowledged writes silently (partly open)
 
 **Found by** the logs tester and the suspects tester: `lost-seal-of-drained-pool`, `pool-repair-discards-writes`, `pool-restored-oldest-first`, `pool-late-segments-deleted`, `pool-end-loss-ignores-caches`,
 `pool-end-loss-tears-bulk` and `pool-newest-object-blames-collected-one`. With 16 indexes the cluster ended green without acknowledged rows. With 15 it did not.

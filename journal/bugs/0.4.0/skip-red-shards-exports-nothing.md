@@ -1,4 +1,4 @@
-# `export --skip-red-shards` saved nothing unless the damage was a missing table file
+# `export --skip-red-shards` saved nothing unless the damage was a missing table file (partly open)
 
 **Partly fixed.**
 

@@ -1,4 +1,4 @@
-# Shards still move 15 s after a fault on a store with a limit per key
+# Shards still move 15 s after a fault on a store with a limit per key (open)
 
 **Open.** Found by the random simulation on a store with a limit per key and the latency of S3: first with seed 325, and after other changes of the schedule with seed 130, the only one of 224.
 Health is green, but a shard is still being taken over when the 15 s for a recovery end.

@@ -1,4 +1,4 @@
-# After an upgrade from cluster version 2, untouched rows start to match
+# After an upgrade from cluster version 2, untouched rows start to match (open)
 
 - **Found by:** the suspects tester.
 - **Symptom:** a once patched row matched a `copy_to` that was added after its last write.
