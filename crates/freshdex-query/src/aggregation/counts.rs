@@ -1,7 +1,7 @@
 //! The row counts of one aggregation's buckets, and the rows of each bucket.
 
 use foldhash::HashMap;
-use freshdex_core::{Result, RowId};
+use freshdex_core::{Error, Result, RowId};
 use freshdex_shard::{ZONE_ROW_COUNT, ZoneMasks};
 use itertools::Itertools;
 
@@ -305,11 +305,17 @@ impl BucketCounter<'_> {
     pub fn group_rows(&self, rows: &RowSet, counts: &[BucketCount]) -> Result<Vec<RowId>> {
         // Holds one more than the position of each bucket's next row.
         let mut table = self.create_table(rows)?;
-        let mut total_count = 0;
+        let mut total_count = 0_u32;
         for &(key, row_count) in counts {
             self.values.budget.charge_work(BUCKET_NANOS)?;
             *table.get_or_insert(key) = total_count + 1;
-            total_count += row_count;
+            total_count = (total_count.checked_add(row_count))
+                .filter(|&count| count < u32::MAX)
+                .ok_or_else(|| {
+                    Error::invalid_request(
+                        "the buckets of an aggregation exceed the limit of 2^32 rows on one shard",
+                    )
+                })?;
         }
         let mut row_ids = vec![0; total_count as usize];
         let members = self.select_members(rows, counts, total_count as usize)?;

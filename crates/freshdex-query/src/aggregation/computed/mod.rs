@@ -23,9 +23,15 @@ use crate::row_set::RowSet;
 /// Estimated cost of passing on one value.
 const VALUE_NANOS: u64 = 5;
 
+/// A batch with this many values takes no further row. It is sorted and copied between two checks of the heap.
+const FULL_BATCH_VALUE_COUNT: usize = 1 << 17;
+/// A value in a batch, and in the copies that the sort and an aggregation make.
+const PEAK_VALUE_BYTES: usize = 64;
+
 /// Has cells of the aggregation's attribute. Within a nested object, a row id is the index of a child.
 pub(super) trait ComputedColumn {
     /// Appends the values of `row_ids`, which ascend and are not empty, to the empty `batch`, row by row.
+    /// It may stop at [`ValueBatch::end_row_id`].
     fn read_values(&self, row_ids: &[RowId], batch: &mut ValueBatch) -> Result<()>;
 
     /// Returns what replaces the attribute's dictionary.
@@ -39,13 +45,21 @@ pub(super) trait ComputedColumn {
 pub(super) struct ValueBatch {
     pub row_ids: Vec<RowId>,
     pub values: Vec<i64>,
+    /// The first row that the batch had no room for.
+    pub end_row_id: Option<RowId>,
 }
 
 impl ValueBatch {
+    /// Returns false if `row_id` is left to a later batch. The values of a row are never divided.
     #[inline]
-    pub fn push_value(&mut self, row_id: RowId, value: i64) {
+    fn push_value(&mut self, row_id: RowId, value: i64) -> bool {
+        if self.values.len() >= FULL_BATCH_VALUE_COUNT && self.row_ids.last() != Some(&row_id) {
+            self.end_row_id.get_or_insert(row_id);
+            return false;
+        }
         self.row_ids.push(row_id);
         self.values.push(value);
+        true
     }
 
     /// Orders the values of each row as a column does, and gives `missing_value` to each of `row_ids` that has none.
@@ -85,9 +99,7 @@ impl ComputedColumn for Attribute<'_> {
         if batch.values.iter().fold(false, add_cell) {
             let cells = batch.values.split_off(0);
             self.column.visit_values(row_ids, &cells, |row_id, values| {
-                values
-                    .iter()
-                    .for_each(|&value| batch.push_value(row_id, value));
+                _ = values.iter().all(|&value| batch.push_value(row_id, value));
             });
         } else {
             batch.row_ids.extend_from_slice(row_ids);
@@ -164,10 +176,21 @@ pub(super) fn visit_computed_batches(
     visit: &mut impl FnMut(&[RowId], &[i64], bool),
 ) -> Result<()> {
     let mut batch = ValueBatch::default();
-    rows.visit_large_batches(|row_ids| {
+    // Returns the number of rows that it has visited.
+    let mut visit_first_rows = |row_ids: &[RowId]| -> Result<usize> {
         batch.row_ids.clear();
         batch.values.clear();
         column.read_values(row_ids, &mut batch)?;
+        let row_ids = batch.end_row_id.take().map_or(row_ids, |end_row_id| {
+            &row_ids[..row_ids.partition_point(|&row_id| row_id < end_row_id)]
+        });
+        // Nothing bounds the values of one row, or those of nested children.
+        let excess_bytes = batch
+            .values
+            .len()
+            .saturating_sub(2 * FULL_BATCH_VALUE_COUNT)
+            * PEAK_VALUE_BYTES;
+        budget.charge_memory(excess_bytes)?;
         let has_repeated_row = batch.row_ids != row_ids
             && batch
                 .row_ids
@@ -178,7 +201,15 @@ pub(super) fn visit_computed_batches(
             batch.normalize_rows(row_ids, missing_value, has_keywords);
         }
         visit(&batch.row_ids, &batch.values, has_repeated_row);
-        budget.charge_work(row_ids.len().max(batch.values.len()) as u64 * VALUE_NANOS)
+        budget.release_memory(excess_bytes);
+        budget.charge_work(row_ids.len().max(batch.values.len()) as u64 * VALUE_NANOS)?;
+        Ok(row_ids.len())
+    };
+    rows.visit_large_batches(|mut row_ids| {
+        while !row_ids.is_empty() {
+            row_ids = &row_ids[visit_first_rows(row_ids)?..];
+        }
+        Ok(())
     })?;
     budget.check_never_exceeded()
 }

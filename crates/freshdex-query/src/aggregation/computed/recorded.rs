@@ -37,6 +37,7 @@ impl ComputedColumn for RecordedColumn<'_> {
             Ok(index) => {
                 batch.row_ids.extend_from_slice(&batches[index].1.row_ids);
                 batch.values.extend_from_slice(&batches[index].1.values);
+                batch.end_row_id = batches[index].1.end_row_id;
             }
             Err(index) => {
                 self.column.read_values(row_ids, batch)?;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use freshdex_core::script::SearchScript;
-use freshdex_core::{FieldId, Result, RowId};
+use freshdex_core::{Error, FieldId, Result, RowId};
 use freshdex_script::ScriptValue;
 use freshdex_shard::encode_float;
 
@@ -116,14 +116,23 @@ impl ComputedColumn for ScriptColumn<'_> {
             if let Some(cells) = cells {
                 batch.row_ids.extend_from_slice(row_ids);
                 batch.values = cells;
+                batch.end_row_id = field_values.end_row_id;
                 return Ok(());
             }
             self.expects_single_values.set(false);
         }
-        self.script.visit_values(row_ids, &inputs, |index, value| {
-            batch.push_value(row_ids[index], self.encode_value(value)?);
-            Ok(())
-        })
+        let result = self.script.visit_values(row_ids, &inputs, |index, value| {
+            match batch.push_value(row_ids[index], self.encode_value(value)?) {
+                true => Ok(()),
+                false => Err(Error::internal("the batch is full")),
+            }
+        });
+        // That error only stops the script.
+        if batch.end_row_id.is_some() {
+            return Ok(());
+        }
+        batch.end_row_id = field_values.end_row_id;
+        result
     }
 
     fn get_keywords(&self) -> Option<&KeywordTable> {
