@@ -244,6 +244,9 @@ fn read_members(
         if semantics >= SemanticsVersion::V4 {
             Nesting::new(schema, semantics, ConflictPolicy::Refuse).check_member(name, value)?;
         }
+        if schema.has_pending_objects() && semantics >= SemanticsVersion::V5 {
+            schema.check_written_member(name, value)?;
+        }
         match schema.check_unmapped_values(name, value, checks_all_objects) {
             Err(error) if stores_new_fields && error.kind == ErrorKind::UnmappedField => Ok(()),
             result => result,

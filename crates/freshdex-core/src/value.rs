@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use self::input_tree::InputTree;
 use self::nested::ChildExtractor;
 use self::options::emit_values;
-pub(crate) use self::pending::{check_pending_dotted_key, check_with_pending_dotted_keys};
+pub(crate) use self::pending::{
+    check_pending_dotted_key, check_with_pending_dotted_keys, create_pending_write_error,
+};
 pub use self::pending::{check_pending_values, list_value_errors};
 use crate::date::{Rounding, parse_date};
 use crate::geo::GeoPoint;

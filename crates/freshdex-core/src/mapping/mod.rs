@@ -6,6 +6,7 @@ mod field;
 mod nested;
 mod new_fields;
 mod options;
+mod pending_objects;
 mod properties;
 mod rebuild;
 mod rebuild_body;

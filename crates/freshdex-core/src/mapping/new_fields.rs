@@ -42,6 +42,12 @@ impl Schema {
         document: &JsonValue<'_>,
         new_fields: &mut Vec<NewField>,
     ) -> Result<()> {
+        // A rebuild's mapping inherits each field that the live one gains, and would then accept its value.
+        if let JsonValue::Object(members) = document
+            && self.has_pending_objects()
+        {
+            (members.iter()).try_for_each(|(name, value)| self.check_written_value(name, value))?;
+        }
         let mut visitor = Visitor {
             schema: Cow::Owned(std::mem::take(self)),
             new_fields: Some(new_fields),
@@ -167,9 +173,7 @@ impl Visitor<'_> {
         if name.is_empty() {
             return match dynamic {
                 Dynamic::False => Ok(()),
-                _ => Err(Error::invalid_request(format!(
-                    "field name [{key:.100}] in [{parent_path}] has an empty part"
-                ))),
+                _ => Err(create_empty_name_error(key, parent_path)),
             };
         }
         let path = join_path(parent_path, name);
@@ -183,11 +187,7 @@ impl Visitor<'_> {
             let implied_object = JsonValue::Object(Vec::new());
             let first_value = remainder.map_or(value, |_| &implied_object);
             if !self.map_value(&path, dynamic, first_value)? {
-                let parent_name = parent_path
-                    .rsplit('.')
-                    .next()
-                    .filter(|name| !name.is_empty());
-                return Err(create_strict_error(name, parent_name.unwrap_or("_doc")));
+                return Err(create_unmapped_error(&path));
             }
         }
         let targets = self
@@ -321,7 +321,25 @@ impl Visitor<'_> {
     }
 }
 
-fn collect_values<'v, 'a>(value: &'v JsonValue<'a>, values: &mut Vec<&'v JsonValue<'a>>) {
+pub(super) fn create_empty_name_error(key: &str, parent_path: &str) -> Error {
+    Error::invalid_request(format!(
+        "field name [{key:.100}] in [{parent_path}] has an empty part"
+    ))
+}
+
+/// Returns the error for the unmapped `path` that `dynamic` refuses.
+pub(super) fn create_unmapped_error(path: &str) -> Error {
+    let mut names = path.rsplit('.');
+    create_strict_error(
+        names.next().unwrap_or_default(),
+        names.next().unwrap_or("_doc"),
+    )
+}
+
+pub(super) fn collect_values<'v, 'a>(
+    value: &'v JsonValue<'a>,
+    values: &mut Vec<&'v JsonValue<'a>>,
+) {
     match value {
         JsonValue::Null => {}
         JsonValue::Array(elements) => elements

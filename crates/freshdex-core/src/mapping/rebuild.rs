@@ -11,7 +11,7 @@ use crate::schema::placeholder::FIRST_PLACEHOLDER_ID;
 use crate::schema::rebuild::{
     FieldStage, PendingMapping, RebuildOutcome, RebuildTask, Replacement,
 };
-use crate::schema::{FieldInput, Member, MemberId};
+use crate::schema::{Dynamic, FieldInput, Member, MemberId};
 use crate::{Error, FieldId, IndexDefinition, Result, Schema};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -80,8 +80,8 @@ impl IndexDefinition {
             RebuildAction::Complete(version) | RebuildAction::Switch(version)
                 if pending_version == Some(*version) =>
             {
-                let outcome = definition.complete_rebuild();
                 let ends_task = matches!(action, RebuildAction::Complete(_));
+                let outcome = definition.complete_rebuild(!ends_task);
                 outcome
                     .map(|outcome| outcome.filter(|_| ends_task))
                     .unwrap_or_else(|error| {
@@ -141,7 +141,8 @@ impl IndexDefinition {
         {
             target = latest_target;
         }
-        self.schema.add_pending_fields(&target, request_json)?;
+        self.schema
+            .add_pending_fields(&target, request_json, is_version_5)?;
         let previous_task = self.schema.rebuild_task.take().filter(|_| is_version_5);
         self.schema.rebuild_task = Some(Box::new(RebuildTask {
             number,
@@ -155,7 +156,7 @@ impl IndexDefinition {
     }
 
     /// Returns `None` if the rebuild has started again, because the mapping or the settings have changed meanwhile.
-    fn complete_rebuild(&mut self) -> Result<Option<RebuildOutcome>> {
+    fn complete_rebuild(&mut self, is_version_5: bool) -> Result<Option<RebuildOutcome>> {
         let request_json = self.schema.get_pending_mapping().request_json.clone();
         let analysis = &self.schema.get_pending_mapping().analysis;
         let has_latest_analysis = analysis.has_latest_version();
@@ -174,7 +175,8 @@ impl IndexDefinition {
             task.attempt_count += 1;
         }
         self.schema.retire_pending_fields();
-        self.schema.add_pending_fields(&target, &request_json)?;
+        self.schema
+            .add_pending_fields(&target, &request_json, is_version_5)?;
         Ok(None)
     }
 }
@@ -248,7 +250,12 @@ impl Schema {
         })
     }
 
-    fn add_pending_fields(&mut self, target: &RebuildTarget, request_json: &str) -> Result<()> {
+    fn add_pending_fields(
+        &mut self,
+        target: &RebuildTarget,
+        request_json: &str,
+        is_version_5: bool,
+    ) -> Result<()> {
         let added_count = target.new_field_ids.len().max(target.schema.members.len());
         if self.fields.len().max(self.members.len()) + added_count > MAX_FIELD_ID_COUNT {
             return Err(Error::invalid_request(format!(
@@ -281,7 +288,16 @@ impl Schema {
             let target_id = target.schema.find_field(&self.get_field(field_id).name)?;
             pending_ids.get(&target_id).copied()
         };
+        let mut objects = target.schema.objects.clone();
+        let needs_templates =
+            (objects.values()).any(|object| object.dynamic == Some(Dynamic::StrictAllowTemplates));
+        objects.retain(|path, object| is_version_5 && self.objects.get(path) != Some(object));
         self.pending_mapping = Some(Box::new(PendingMapping {
+            dynamic_rules: match needs_templates && !objects.is_empty() {
+                true => target.schema.dynamic_rules.clone(),
+                false => Default::default(),
+            },
+            objects,
             version: self.get_version(),
             request_json: request_json.to_owned(),
             analysis: target.schema.settings.analysis.clone(),

@@ -212,7 +212,10 @@ fn compare_schemas(live: &Schema, target: &Schema) -> Result<(Vec<FieldId>, BTre
             new_prefix = Some(format!("{}.", field.name));
         }
         target_sources.check_field(target_id)?;
-        check_shape(&field.name, live)?;
+        // An object that the live mapping has gained since the rebuild's start does not fail it.
+        if live.find_pending_field(&field.name).is_none() {
+            check_shape(&field.name, live)?;
+        }
         new_ids.push(target_id);
     }
     for &field_id in &retired_ids {

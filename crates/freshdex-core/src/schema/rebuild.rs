@@ -12,8 +12,10 @@ use freshdex_analysis::AnalysisSettings;
 use serde::{Deserialize, Serialize};
 
 pub use self::packing::PackedParts;
+use super::dynamic_rules::DynamicRules;
+use super::encoding::is_default;
 use super::history::SchemaVersion;
-use super::{Field, FieldId, FieldInput, MemberId, Schema};
+use super::{Field, FieldId, FieldInput, MemberId, ObjectMapping, Schema};
 use crate::Timestamp;
 
 /// Starts the name of each field that is not live. No mapped name has an empty segment.
@@ -39,6 +41,12 @@ pub struct PendingMapping {
     pub analysis: AnalysisSettings,
     /// For each live field that will be retired, the pending one that gets its name.
     pub successors: BTreeMap<FieldId, Option<FieldId>>,
+    /// The objects that it adds or changes, by path. From cluster version 5.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub objects: BTreeMap<String, ObjectMapping>,
+    /// Its rules, if it has `objects` and uses [`super::Dynamic::StrictAllowTemplates`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dynamic_rules: DynamicRules,
 }
 
 /// The parts of a schema before a version that did not only append to them.

@@ -17,7 +17,7 @@ fn describe_pending_error(error: &Error) -> String {
     error.message.replacen("field [.", "field [", 1)
 }
 
-fn create_write_error(error: Error) -> Error {
+pub(crate) fn create_pending_write_error(error: Error) -> Error {
     let reason = describe_pending_error(&error);
     Error::new(
         error.kind,
@@ -49,7 +49,7 @@ pub(super) fn extract_with_pending_fields<'a>(
         )
     };
     let has_unmapped_part = extract_inputs(live_inputs)?;
-    extract_inputs(pending_inputs).map_err(create_write_error)?;
+    extract_inputs(pending_inputs).map_err(create_pending_write_error)?;
     Ok(has_unmapped_part)
 }
 
@@ -69,7 +69,8 @@ pub(crate) fn check_with_pending_dotted_keys(
         .retain(|input| !schema.is_pending_input(input));
     let has_unmapped_part =
         extract_member_values(schema, &member, value, semantics, budget, |_, _| {})?;
-    check_pending_values(schema, member_id, value, semantics).map_err(create_write_error)?;
+    check_pending_values(schema, member_id, value, semantics)
+        .map_err(create_pending_write_error)?;
     Ok(has_unmapped_part)
 }
 
@@ -97,7 +98,7 @@ pub(crate) fn check_pending_dotted_key(
         SourceValue::Json(decode_text(&json)?),
         semantics,
     )
-    .map_err(create_write_error)
+    .map_err(create_pending_write_error)
 }
 
 /// Fails if a pending field refuses a value of a stored member, of which [`super::extract_fitting_values`] would skip it.

@@ -14,6 +14,7 @@ use super::child_patch::COPIED_BYTES_PER_WRITTEN_BYTE;
 use super::extension::measure_detail;
 use super::lookahead::Finding;
 use super::patch::is_small_patch;
+use super::rebuild::has_unindexed_value;
 use super::repair::REPAIR_END;
 use super::stored_row::StoredRow;
 use super::window::{BatchItem, decode_members};
@@ -250,7 +251,10 @@ impl ShardWriter {
             row_id
         });
         let entry = self.assign_version(row_id);
-        if change.needs_repair {
+        let schema = &context.definition.schema;
+        if change.needs_repair
+            || (schema.has_pending_objects() && has_unindexed_value(schema, operation))
+        {
             self.rewind_repair(row_id);
         }
         self.rewind_year_repair(row_id, operation.semantics);

@@ -9,11 +9,11 @@
 
 use bumpalo::Bump;
 use freshdex_analysis::WORK_PER_TEXT_BYTE;
-use freshdex_core::operation::{MemberName, SemanticsVersion};
+use freshdex_core::operation::{MemberName, Operation, SemanticsVersion};
 use freshdex_core::schema::nested::ChildRole;
 use freshdex_core::schema::rebuild::{FieldStage, RebuildProgress, UnfitRow};
 use freshdex_core::value::check_pending_values;
-use freshdex_core::{FieldId, Result, RowId};
+use freshdex_core::{FieldId, Result, RowId, Schema};
 use freshdex_row::find_mapped_member;
 
 use super::change::RowChange;
@@ -205,10 +205,11 @@ fn has_value(row: &StoredRow<'_, '_>, row_id: RowId, field_id: FieldId) -> bool 
     }
 }
 
-/// Fails if a pending field refuses a value of `members`.
+/// Fails if a pending field refuses a value of `members`, or the pending mapping lacks the field of one.
 fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> Result<()> {
     let schema = &row.context.definition.schema;
     for &(name, value) in members {
+        schema.check_stored_member(name, value)?;
         if let MemberName::Mapped(member_id) = name {
             check_pending_values(schema, member_id, value, row.context.semantics)?;
         } else if let Some((member_id, Some(child))) = find_mapped_member(schema, name)
@@ -218,6 +219,15 @@ fn check_members<'a>(row: &StoredRow<'a, '_>, members: &[SourceMember<'a>]) -> R
         }
     }
     Ok(())
+}
+
+/// Returns whether the pass may stop at a value of `operation`, which a gateway has not checked against the pending mapping
+/// if the batch is older or restores rows.
+#[cold]
+pub(super) fn has_unindexed_value(schema: &Schema, operation: &Operation<'_>) -> bool {
+    let members = operation.members.clone();
+    (members.get_upsert_document().chain(members).flatten())
+        .any(|(name, value)| schema.check_stored_member(name, value).is_err())
 }
 
 impl<'a> RowChange<'a> {

@@ -294,6 +294,34 @@ fn value_that_does_not_fit_stops_the_pass_also_if_an_earlier_batch_writes_it_lat
 }
 
 #[test]
+fn late_value_that_only_the_new_mapping_would_map_stops_the_pass() {
+    for (kind, key) in [(Update, "key-3"), (Index, "key-9")] {
+        let mut shard = create_shard_with_rows();
+        let old_definition = shard.definition.clone();
+        let action = RebuildAction::StartWithPatterns {
+            task_number: 1,
+            request_json: json!({"mappings": {"dynamic": true}}).to_string(),
+            index_patterns: Vec::new(),
+        };
+        apply_action(&mut shard, action);
+        adopt_schema(&mut shard);
+        shard.apply_due_steps();
+        assert!(shard.shard.rebuild_progress.lock().is_complete);
+
+        let write = Write::new(kind, key, json!({"unnamed": 1}));
+        apply_with(&mut shard, &old_definition, &[write]);
+        assert!(!shard.shard.rebuild_progress.lock().is_complete);
+        let max_bytes = u32::MAX;
+        apply_step(&mut shard, MaintenanceStep::RepairRows { max_bytes });
+        let failure = shard.shard.rebuild_progress.lock().failure.clone().unwrap();
+        assert!(
+            failure.contains("field [unnamed] has no mapping"),
+            "{failure}"
+        );
+    }
+}
+
+#[test]
 fn snapshot_from_before_the_pass_keeps_its_sources_and_the_sort_index_follows_its_fields() {
     let mut shard = create_shard_with_rows();
     let old_timestamp = shard.get_timestamp();
