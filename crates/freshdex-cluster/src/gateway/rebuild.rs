@@ -12,7 +12,8 @@ use bytes::Bytes;
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::mapping::RebuildAction;
-use freshdex_core::schema::rebuild::{RebuildOutcome, RebuildProgress, UnfitRow};
+use freshdex_core::schema::Field;
+use freshdex_core::schema::rebuild::{FieldStage, RebuildOutcome, RebuildProgress, UnfitRow};
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::{Index, Service, ShardOperations, WriteOrigin};
 use freshdex_core::{Error, Result, Timestamp};
@@ -213,6 +214,25 @@ impl Gateway {
             now_millis: self.runtime.get_wall_clock_micros() / 1000,
         })
         .await
+    }
+
+    /// Refuses a purge that can keep the values of retired fields. Until cluster version 5, no step removes those during a rebuild.
+    pub(super) async fn check_purge(&self, index: &Index) -> Result<()> {
+        if self.get_cluster_version() >= ClusterVersion::V5 {
+            return Ok(());
+        }
+        let state = self.load_current_state().await?;
+        let index = (state.indexes.get(&index.id)).map_or(index, |state| &state.index);
+        let schema = &index.definition.schema;
+        let is_retired = |field: &Field| field.get_stage() == FieldStage::Retired;
+        if schema.pending_mapping.is_none() || !schema.fields.iter().any(is_retired) {
+            return Ok(());
+        }
+        let feature = format!(
+            "a purge of index [{}] during a rebuild that follows another one",
+            index.definition.name
+        );
+        (state.get_cluster_version()).check_feature(ClusterVersion::V5, &feature)
     }
 
     /// Returns the commit timestamp of a batch on all shards.

@@ -489,7 +489,10 @@ impl Service for Gateway {
     }
 
     async fn purge_index(&self, index: &Index) -> Result<()> {
+        self.check_purge(index).await?;
         self.run_maintenance(index, MaintenanceGoal::Fold).await?;
+        // A rebuild can have started before the shards have folded their rows.
+        self.check_purge(index).await?;
         self.run_maintenance(index, MaintenanceGoal::Purge).await
     }
 
