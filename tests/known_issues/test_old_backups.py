@@ -7,11 +7,13 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
+from cluster_harness import get_release_binary
 from expected_failure import check_promise, expect_failure
 from node_proxy import ProxyHandler, run_proxy
 from servers import Connection, Json, Request, run_freshdex
 
 DOCUMENT = {"attributes": {"color": "red"}}
+DATE_WITH_FORMAT = {"day": {"type": "date", "format": "yyyy-MM-dd"}}
 
 
 class OldBackupTest(unittest.TestCase):
@@ -19,6 +21,7 @@ class OldBackupTest(unittest.TestCase):
         self.binary = Path(os.environ["FRESHDEX_BINARY"])
         [node] = self.enterContext(run_freshdex(self.binary, ["--nodes", "1"]))
         self.url = node.url
+        self.properties: dict[str, Json] = {}
         self.connection = self.enterContext(closing(Connection(node.url)))
         self.path = Path(self.enterContext(tempfile.TemporaryDirectory())) / "backup.parquet"
 
@@ -28,7 +31,7 @@ class OldBackupTest(unittest.TestCase):
         return response.body
 
     def create_index(self, name: str, attributes_mapping: Json) -> None:
-        mappings = {"dynamic": "strict", "properties": {"attributes": attributes_mapping}}
+        mappings = {"dynamic": "strict", "properties": {"attributes": attributes_mapping, **self.properties}}
         self.require_success("PUT", f"/{name}", {"mappings": mappings})
 
     def run_command(self, command: str, index_name: str, expected_exit_code: int = 0) -> None:
@@ -81,8 +84,8 @@ class OldBackupTest(unittest.TestCase):
         self.write_backup({"type": "object"}, {"attributes": 5}, 1)
         check_promise(self.restore_and_rewrite({"attributes": 5}), 200)
 
-    def test_object_of_a_current_export_of_an_old_cluster_accepts_its_document(self) -> None:
-        node_url = self.url
+    def write_backup_of_old_cluster(self, binary: Path) -> None:
+        node_url, current_binary = self.url, self.binary
 
         class Handler(ProxyHandler):
             """Omits `has_lenient_dates`, as release 0.1.0 does."""
@@ -93,13 +96,27 @@ class OldBackupTest(unittest.TestCase):
             def send_content(self, status: int, content: bytes) -> None:
                 super().send_content(status, content.replace(b',"has_lenient_dates":false', b""))
 
+        self.binary = binary
         with run_proxy(Handler) as self.url:
             self.write_backup({"type": "object"}, DOCUMENT, 2)
-        self.url = node_url
+        self.url, self.binary = node_url, current_binary
+
+    def test_object_of_a_current_export_of_an_old_cluster_accepts_its_document(self) -> None:
+        self.properties = DATE_WITH_FORMAT
+        self.write_backup_of_old_cluster(self.binary)
+        self.assertEqual(self.restore_and_rewrite(DOCUMENT), 200)
+
+    def test_object_of_an_earlier_export_of_an_old_cluster_accepts_its_document(self) -> None:
+        self.write_backup_of_old_cluster(Path(get_release_binary()))
         self.assertEqual(self.restore_and_rewrite(DOCUMENT), 200)
 
     @expect_failure
-    def test_object_of_an_earlier_export_of_an_old_cluster_accepts_its_document(self) -> None:
-        """The file equals an export of a later cluster whose row precedes `dynamic: strict`."""
-        self.write_backup({"type": "object"}, DOCUMENT, 2)
+    def test_object_beside_a_date_format_of_an_earlier_export_accepts_its_document(self) -> None:
+        """The file equals an export of an upgraded index whose row precedes `dynamic: strict`."""
+        self.properties = DATE_WITH_FORMAT
+        self.write_backup_of_old_cluster(Path(get_release_binary()))
         check_promise(self.restore_and_rewrite(DOCUMENT), 200)
+
+    def test_object_of_an_export_of_a_later_cluster_stays_strict(self) -> None:
+        self.write_backup({"type": "object"}, DOCUMENT, 2)
+        self.assertEqual(self.restore_and_rewrite(DOCUMENT), 400)

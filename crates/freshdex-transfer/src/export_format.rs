@@ -66,9 +66,17 @@ impl IndexBody {
         })
     }
 
-    fn rewrite_fields(&self, rewrite: fn(&mut JsonMembers<'_>)) -> Result<Self> {
+    fn has_date_format(&self) -> Result<bool> {
+        let mut has_format = false;
+        self.rewrite_fields(|parameters| {
+            has_format |= parameters.iter().any(|(key, _)| key == "format");
+        })?;
+        Ok(has_format)
+    }
+
+    fn rewrite_fields(&self, mut rewrite: impl FnMut(&mut JsonMembers<'_>)) -> Result<Self> {
         let mut mappings = JsonValue::parse_text(self.mappings.get())?;
-        rewrite_parameters(&mut mappings, rewrite);
+        rewrite_parameters(&mut mappings, &mut rewrite);
         Ok(Self {
             settings: self.settings.clone(),
             mappings: RawValue::from_string(mappings.to_string())?,
@@ -77,7 +85,7 @@ impl IndexBody {
 }
 
 /// Applies `rewrite` to the parameters of `mapping`, and of each field below it.
-fn rewrite_parameters(mapping: &mut JsonValue<'_>, rewrite: fn(&mut JsonMembers<'_>)) {
+fn rewrite_parameters(mapping: &mut JsonValue<'_>, rewrite: &mut impl FnMut(&mut JsonMembers<'_>)) {
     let JsonValue::Object(parameters) = mapping else {
         return;
     };
@@ -102,13 +110,16 @@ pub struct DeleteSection {
 pub struct ExportMetadata {
     pub format_version: u32,
     pub index: IndexBody,
-    /// In format version 1, `index` before its objects without fields were given `dynamic: false`.
+    /// In an export of release 0.1.0, `index` before its objects without fields were given `dynamic: false`.
     #[serde(skip)]
     pub declared_index: Option<IndexBody>,
     pub deletes: Option<DeleteSection>,
     /// Whether the index accepted dates that are not in the `format` of their field, as all of format version 1 did.
     #[serde(default)]
     pub has_lenient_dates: bool,
+    /// Whether the index was of release 0.1.0, in which `dynamic: strict` did not apply to an object without fields.
+    /// Releases before 0.4.0 omit it.
+    pub has_lenient_objects: Option<bool>,
     /// The red shards that a partial export has skipped.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_shards: Vec<ShardId>,
@@ -136,7 +147,11 @@ impl ExportMetadata {
         );
         let mut metadata: Self = serde_json::from_str(text).with_context(describe_error)?;
         metadata.index = metadata.index.remove_index_phrases()?;
-        if format_version == 1 {
+        // A later node than 0.1.0 reports lenient dates only for a field with a `format`.
+        let has_first_release_dates =
+            metadata.has_lenient_dates && !metadata.index.has_date_format()?;
+        if format_version == 1 || (metadata.has_lenient_objects).unwrap_or(has_first_release_dates)
+        {
             let relaxed_index = metadata.index.relax_empty_objects()?;
             metadata.declared_index = Some(std::mem::replace(&mut metadata.index, relaxed_index));
         }

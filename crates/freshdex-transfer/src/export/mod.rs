@@ -136,21 +136,18 @@ async fn write_export(
     if let Some(settings) = settings.get_mut("index").and_then(Value::as_object_mut) {
         settings.retain(|name, _| !["provided_name", "uuid"].contains(&name.as_str()));
     }
-    let mut index = IndexBody {
+    let index = IndexBody {
         settings: to_raw_value(&settings)?,
         mappings,
     }
     .remove_index_phrases()?;
-    // Only release 0.1.0 omits this member.
-    if has_lenient_dates.is_none() {
-        index = index.relax_empty_objects()?;
-    }
     let metadata = ExportMetadata {
         format_version: FORMAT_VERSION,
         index,
         declared_index: None,
         deletes: None,
         has_lenient_dates: has_lenient_dates.unwrap_or(true),
+        has_lenient_objects: Some(has_lenient_dates.is_none()),
         missing_shards,
     };
     if let Some(description) = metadata.describe_missing_shards() {

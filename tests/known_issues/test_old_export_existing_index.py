@@ -3,7 +3,7 @@
 import subprocess
 
 from cluster_harness import HOST, ClusterTest, SetupError, load_concurrent_tests
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from node_proxy import ProxyHandler, run_proxy
 
 load_tests = load_concurrent_tests
@@ -38,7 +38,6 @@ class OldExportTest(ClusterTest):
         check_promise(cluster.run_command("import", "copy", path).returncode, 0)
         check_promise(cluster.fetch_json("GET", "/copy/_source/1"), DOCUMENT)
 
-    @expect_failure
     def test_export_of_an_old_cluster_fits_an_existing_index_with_its_mapping(self) -> None:
         self.check_import(has_existing_index=True)
 
