@@ -173,22 +173,6 @@ class RestoreTest(ClusterTest):
         require_result(is_copying.is_set, "a GET of a table file in the repository")
         check_promise(len(poll_result(lambda: cluster.fetch_json("GET", "/_cat/recovery?format=json"), 5)), 1)
 
-    @expect_failure
-    def test_owner_uploads_a_corrupt_table_file_again(self) -> None:
-        cluster = self.start_cluster(MANUAL_FLUSH)
-        directory = cluster.create_index("shop")
-        cluster.write_rows("shop", range(100))
-        cluster.fetch_json("POST", "/shop/_forcemerge")
-        manifest, paths = (
-            cluster.store.get_object(f"{directory}0/manifest"),
-            cluster.store.list_objects(directory, "/files/"),
-        )
-        cluster.store.corrupt_objects(path for path in paths if path.split("/")[-2].encode() in manifest)
-        cluster.start_node(1)
-        cluster.fetch_json("PUT", "/shop/_settings", {"number_of_replicas": 1})
-        cluster.wait_for_reason("corrupt")
-        check_promise(poll_result(cluster.is_green, 30), True)
-
     def test_inspect_checks_the_snapshot_of_a_deleted_index(self) -> None:
         cluster = self.start_cluster()
         directory = cluster.create_index("shop")

@@ -17,7 +17,7 @@ These complete the table in [tester-leads.md](tester-leads.md#operators-tools). 
 | upgrade 2: `p STARTED` for a red shard | It shows `INITIALIZING` or `UNASSIGNED` now, by the changelog. Not run again |
 | upgrade 3: a missing manifest of an idle shard | Health was red within 30 s |
 | upgrade 4: a missing table file at cluster version 3 | As read. docs/cluster-changes.md lists it now |
-| upgrade 5: a corrupt table file is not uploaded again | Confirmed: a new standby was not green after 90 s, and health named the file. It is in the README, without a fix. The owner only lists its files, so the standby would need a new message to tell it |
+| upgrade 5: a corrupt table file is not uploaded again | Confirmed: a new standby was not green after 90 s, and health named the file. [Fixed later](corrupt-file-not-uploaded-again.md) |
 | upgrade 6: the merge lag of a quiet shard | Confirmed: it reached 285 s with 17 indexes. Whether the alert fires was not run |
 | upgrade 7: a closed index cannot be exported | Confirmed, with a 400 that says so. The docs name it now |
 | upgrade 8: search pipelines beside an export | docs/recovery.md names them now |

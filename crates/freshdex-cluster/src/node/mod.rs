@@ -39,7 +39,7 @@ use crate::replica::flush_comparison::FlushSampleRequest;
 use crate::replica::log_positions::LogPositionsRequest;
 use crate::replica::read_request::ReadRequest;
 use crate::replica::requests::{
-    MaintenanceRequest, PrefetchRequest, RebuildProgressRequest, TiersRequest,
+    CorruptFileRequest, MaintenanceRequest, PrefetchRequest, RebuildProgressRequest, TiersRequest,
 };
 use crate::replica::storage::cache::Cache;
 use crate::replica::storage::repository::RepositoryOpener;
@@ -186,6 +186,9 @@ impl Node {
             }
             RequestKind::RebuildProgress => {
                 endpoint.serve_call::<RebuildProgressRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::CorruptFile => {
+                endpoint.serve_call::<CorruptFileRequest>(replicas, from, call_id, body)
             }
             RequestKind::Prefetch => {
                 endpoint.serve_call::<PrefetchRequest>(replicas, from, call_id, body)

@@ -131,6 +131,25 @@ impl Request for RebuildProgressRequest {
     }
 }
 
+/// To the owner: a download of this file had a wrong checksum. It needs cluster version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CorruptFileRequest {
+    pub key: ShardKey,
+    pub file_name: String,
+}
+
+impl Request for CorruptFileRequest {
+    const KIND: RequestKind = RequestKind::CorruptFile;
+    type Reply = ();
+    type Server = ReplicaHost;
+
+    async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<()> {
+        let storage = host.find_storage(self.key)?;
+        (storage.signals.lock().suspect_file_names).insert(self.file_name);
+        Ok(())
+    }
+}
+
 /// Owner to standby: downloads files that a coming manifest will name.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrefetchRequest {

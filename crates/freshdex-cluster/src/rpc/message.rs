@@ -147,6 +147,7 @@ pub(crate) enum RequestKind {
     Forecast,
     Capacity,
     DeleteLease,
+    CorruptFile,
 }
 
 impl RequestKind {

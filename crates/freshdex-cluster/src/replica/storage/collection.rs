@@ -1,4 +1,4 @@
-//! Garbage collection in one shard's directory, and the repair of table files that the store has lost.
+//! Garbage collection in one shard's directory, and the repair of table files that the store has lost or altered.
 //!
 //! The owner lists the directory, and then confirms that the stored manifest is its own. It therefore deletes nothing
 //! while the manifest is missing, was replaced by an older one, or belongs to another owner or cluster.
@@ -157,7 +157,8 @@ async fn run_due_passes(
             retry_time.get_or_insert(now + RETRY_INTERVAL);
         }
         let due_time = idle_collection_time.min(retry_time.unwrap_or(Time::MAX));
-        if progress == collected_progress && now < due_time {
+        let has_suspect_files = !storage.signals.lock().suspect_file_names.is_empty();
+        if progress == collected_progress && now < due_time && !has_suspect_files {
             continue;
         }
         collected_progress = progress;
@@ -412,13 +413,19 @@ async fn collect_garbage(
         unproven_paths.extend(segments.unproven_paths);
     }
     storage.signals.lock().log_warning = describe_unproven_segments(&unproven_paths);
+    let suspect_names = std::mem::take(&mut storage.signals.lock().suspect_file_names);
     for file in stored
         .table
         .list_files()
         .filter(is_listed)
         .collect::<Vec<_>>()
     {
-        result = result.and(files.repair_stored_file(host, file, &chunks).await);
+        let reads_content = suspect_names.contains(&file.name);
+        result = result.and(
+            files
+                .repair_stored_file(host, file, &chunks, reads_content)
+                .await,
+        );
     }
     result?;
     Ok(if !is_complete {

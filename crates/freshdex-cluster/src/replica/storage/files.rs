@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Runtime};
 use freshdex_shard::FileReference;
@@ -26,6 +27,8 @@ use crate::flow::throttle::{Direction, SHARES_PER_CHUNK, TransferLimit, count_sh
 use crate::metrics::Counter;
 use crate::replica::ReplicaHost;
 use crate::replica::disk_budget::{SpacePurpose, SpaceReservation};
+use crate::replica::requests::CorruptFileRequest;
+use crate::rpc::Alternative;
 
 /// Part of the stored format.
 pub(super) const CHUNK_BYTES: usize = 8 << 20;
@@ -36,6 +39,8 @@ const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
 /// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
 const CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -164,27 +169,37 @@ impl ShardFiles {
     }
 
     /// Uploads a file of the manifest again if `stored_chunks`, a listing from after its upload, lacks a part of it.
+    /// With `reads_content`, also if the stored file has a wrong checksum.
     pub(super) async fn repair_stored_file(
         &self,
         host: &ReplicaHost,
         file: &FileReference,
         stored_chunks: &BTreeMap<String, StoredChunk>,
+        reads_content: bool,
     ) -> Result<()> {
         let offsets = (0..file.size_bytes).step_by(CHUNK_BYTES);
         let sizes = offsets.map(|offset| (file.size_bytes - offset).min(CHUNK_BYTES as u64));
-        let mut expected_chunks = self.locations.list_chunk_paths(file).into_iter().zip(sizes);
+        let expected_chunks = self.locations.list_chunk_paths(file).into_iter().zip(sizes);
         let is_incomplete = |(path, size_bytes): &(String, u64)| {
             stored_chunks
                 .get(path)
                 .is_none_or(|chunk| chunk.size_bytes != *size_bytes)
         };
-        let Some((path, _)) = expected_chunks.find(is_incomplete) else {
-            return Ok(());
+        let error = match expected_chunks.clone().find(is_incomplete) {
+            Some((path, _)) => create_missing_error(&path),
+            None if reads_content => {
+                let sizes = expected_chunks.collect();
+                match verify_stored_file(&self.store, &self.locations, file, &sizes, true).await {
+                    Ok(()) => return Ok(()),
+                    Err(error) => error,
+                }
+            }
+            None => return Ok(()),
         };
         if !self.is_cached(file).await {
-            return Err(create_missing_error(&path));
+            return Err(error);
         }
-        tracing::warn!(path, "object is missing; uploading it again from the cache");
+        tracing::warn!(%error, "uploading a file again from the cache");
         let limit = TransferLimit::for_background(&host.transfer_throttle);
         self.upload_verified_chunks(file, &limit).await
     }
@@ -363,6 +378,7 @@ impl ShardFiles {
                 return Ok(file);
             }
             host.metrics.add_count(Counter::CorruptObjects, 1);
+            self.report_corrupt_file(host, &file).await;
             Err(create_corruption_error(&self.locations, &file))
         };
         // Row records come first, so that the directory loads during the other downloads. Missing files follow, and the
@@ -385,6 +401,20 @@ impl ShardFiles {
             result = result.and(download.map(|file| add_file(&file)));
         }
         result
+    }
+
+    /// Asks the owner to repair `file` from its cache. The next failed download repeats a lost request.
+    async fn report_corrupt_file(&self, host: &ReplicaHost, file: &FileReference) {
+        let (key, state) = (self.locations.key, host.endpoint.state.load_full());
+        if state.get_cluster_version() >= ClusterVersion::V5
+            && let Some(owner) = (state.find_owner(key)).filter(|&id| id != host.endpoint.member.id)
+        {
+            let file_name = file.name.clone();
+            let mut call =
+                (host.endpoint).start_call(owner, CorruptFileRequest { key, file_name }, None);
+            let reply = call.wait_for_reply(Alternative::None);
+            self.runtime.run_with_timeout(REPORT_TIMEOUT, reply).await;
+        }
     }
 
     /// Downloads files that are being uploaded in this order, without verifying them.

@@ -124,6 +124,8 @@ pub(crate) struct Signals {
     requested_history: (freshdex_wal::Epoch, Timestamp),
     /// What the owner's last check of the logs has found that does not make the shard red.
     pub log_warning: Option<String>,
+    /// The files that another node has failed to verify. The owner's next garbage collection reads them from the store.
+    pub suspect_file_names: BTreeSet<String>,
     /// The owner's next manifest names it.
     pub log_pool: Option<freshdex_wal::PoolId>,
     pub(super) flush_meter: FlushMeter,
