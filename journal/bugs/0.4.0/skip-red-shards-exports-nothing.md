@@ -17,3 +17,5 @@
 Both need a replay that seals nothing: each intact shard reports the timestamp before its first batch without an outcome, and all are pinned at the lowest one.
 The export would have to record that timestamp, because it can lack the writes that were acknowledged after it. This was not attempted: it is a new role of a replica. Letting the other shards take over beside a marker is no alternative, because that seals logs whose lost segments the operator may still put back.
 Counting a batch as committed if all intact participants have prepared it is wrong: the red shard may have refused it, and its commit timestamp is unknown.
+
+A second reading of `take_over_shard` found no smaller fix, and no code was written. A shard serves only after `seal_epochs`, and a marker of another shard must stop it before that step. Exporting only the flushed state of the intact shards needs no seal, but silently lacks the acknowledged writes in their logs, at another timestamp for each shard.
