@@ -53,5 +53,6 @@ Where a node sees that a request with the first id may skip a page, it prevents 
 | The client leaves while its request is forwarded | The forwarding node reports that, and the next request gets the page. Below cluster version 5, it closes the scroll |
 | Below cluster version 5, a request begins before a forwarded one has got its page | 404 |
 | The forwarding node sends no report for 5 s | 404 |
+| A request begins while the previous page is still being written | It gets the next page once that connection is known to have been open after its start. If the write then fails, later requests get 404 |
 | The scroll has exactly two pages, the second was sent on a persistent connection, and the id comes again on a new one | 404 in place of the empty page |
 | The connection fails before the node has written the whole page to it | The scroll ends, so later requests get 404, unless that page was empty |

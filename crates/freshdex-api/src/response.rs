@@ -11,10 +11,9 @@ use http::StatusCode;
 use crate::context_id::ContextId;
 use crate::response_budget::ResponseBudget;
 use crate::response_budget::estimate_tree_bytes;
+use crate::state::DeliveryGuard;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
-
-pub type SendCallback = Box<dyn FnOnce() + Send + Sync>;
 
 pub struct Response {
     pub status: StatusCode,
@@ -26,10 +25,8 @@ pub struct Response {
     pub is_reserved: bool,
     /// The scroll of a page that a repetition of the request would skip, so that a 429 must not replace it.
     pub advanced_scroll_id: Option<ContextId>,
-    /// Whether the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
-    pub has_scroll_hits: bool,
-    /// Runs before the response is written to an open connection, and is dropped otherwise.
-    pub on_send: Option<SendCallback>,
+    /// Set if the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
+    pub delivery: Option<Box<DeliveryGuard>>,
 }
 
 pub fn create_response(
@@ -44,8 +41,7 @@ pub fn create_response(
         body: body.into(),
         is_reserved: false,
         advanced_scroll_id: None,
-        has_scroll_hits: false,
-        on_send: None,
+        delivery: None,
     }
 }
 

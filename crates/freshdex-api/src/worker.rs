@@ -21,11 +21,12 @@ use tokio::time::{MissedTickBehavior, timeout};
 use crate::admission::ThreadAdmission;
 use crate::body::DISCARD_TIMEOUT;
 use crate::error::ApiError;
+use crate::handlers::create_disconnection_error;
 use crate::protocol::{Connection, Stream};
 use crate::response::Response;
 use crate::scheduler::Scheduler;
 use crate::state::Api;
-use crate::state::{Call, ContextId, call_process};
+use crate::state::{Call, ContextId, DeliveryGuard, call_process};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replaces [`DISCARD_TIMEOUT`] at shutdown, which a client that does not watch its idle connections delays by that much.
@@ -212,24 +213,18 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let mut response = result.unwrap_or_else(|error| error.to_response());
-            // The first write to a connection that the client has closed still succeeds.
-            if let Some(on_send) = response.on_send.take()
-                && !connection.has_input_ended()
-            {
-                on_send();
-            }
-            let scroll_id = (response.advanced_scroll_id).filter(|_| response.has_scroll_hits);
-            let outcome = self
-                .wait_for_client(
-                    pin!(connection.send_response(response, is_last)),
-                    &Cell::new(false),
-                )
-                .await;
+            let outcome = match (response.advanced_scroll_id, response.delivery.take()) {
+                (Some(id), Some(delivery)) => {
+                    let send = self.send_page(&mut connection, response, is_last, id, *delivery);
+                    Box::pin(send).await
+                }
+                _ => {
+                    let send = pin!(connection.send_response(response, is_last));
+                    self.wait_for_client(send, &Cell::new(false)).await
+                }
+            };
             let traffic = connection.take_traffic();
             self.server.api.metrics.record_traffic(traffic);
-            if let Some(id) = scroll_id.filter(|_| connection.has_unsent_response) {
-                return Box::pin(self.close_scroll(id)).await;
-            }
             match outcome {
                 Some(Ok(true)) => {}
                 Some(Ok(false)) if is_last => break,
@@ -249,7 +244,43 @@ impl Worker {
         .await;
     }
 
-    /// Ends a scroll whose page for the first id could not be sent, because a repetition of that id would skip the page.
+    /// Sends a page for the first id of the scroll `id`. It counts as delivered once all of it is written to the socket.
+    async fn send_page(
+        &self,
+        connection: &mut Connection,
+        response: Response,
+        is_last: bool,
+        id: ContextId,
+        delivery: DeliveryGuard,
+    ) -> Option<io::Result<bool>> {
+        let is_cancelled = &Cell::new(false);
+        let is_connection_open = connection.create_open_check();
+        // The first write to a connection that the client has closed still succeeds.
+        if connection.has_input_ended() {
+            // The next request gets the page, so a client that has closed only its sending side must not get it too.
+            drop((delivery, response));
+            let response = create_disconnection_error().to_response();
+            let send = pin!(connection.send_response(response, is_last));
+            return self.wait_for_client(send, is_cancelled).await;
+        }
+        let outcome = {
+            let send = pin!(connection.send_response(response, is_last));
+            tokio::select! {
+                biased;
+                outcome = self.wait_for_client(send, is_cancelled) => outcome,
+                never = delivery.report_open_connection(&self.server.api, is_connection_open) => match never {},
+            }
+        };
+        if connection.has_unsent_response {
+            drop(delivery);
+            self.close_scroll(id).await;
+        } else {
+            delivery.report_delivery();
+        }
+        outcome
+    }
+
+    /// Ends a scroll whose page for the first id was sent only in part.
     async fn close_scroll(&self, id: ContextId) {
         let call = Call::CloseScrolls(Some(id));
         if let Err(error) = call_process(&self.server.api, id.process_id, call).await {

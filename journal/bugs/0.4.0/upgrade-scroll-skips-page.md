@@ -17,3 +17,6 @@
 - **Tests:** `test_upgrade_scroll_skips_page.py`; `request_that_overlaps_an_unreported_one_skips_no_page`.
 - **Cost:** below cluster version 5, concurrent requests with one first id get 404 if the earlier one is forwarded. 0.3.0 gave them different pages.
 - **Remains:** below cluster version 5, an abandoned request that ends before its repetition begins skips a page, if its forwarding node is old or closes the scroll too late. No message tells that from a request for the next page. `test_open_abandoned_scroll_request.py` shows it.
+  So does a forwarding node that fails during its write.
+- **Why that cannot be fixed:** a node of 0.3.0 sends the same calls, at the same times, for a client that has lost the page and for one that has read it and keeps the first id. The first needs the same page, and the second the next one. As the scroll's node, 0.3.0 moves at each call, so a forwarding node that is killed or paused cannot stop it.
+  Only a 404 for every second request with the first id is safe in both cases. It would fail each client that keeps that id, without any fault, which 0.3.0 serves. Two upgraded nodes could exchange reports before version 5, but a new message needs the cluster version, and every pair with an old node would remain.

@@ -37,7 +37,7 @@ use serde_json::json;
 
 pub use self::lookup::IndexLookup;
 use self::selection::{SelectionOptions, is_single_name, parse_patterns, resolve_patterns};
-pub use self::waits::run_until_shutdown;
+pub use self::waits::{create_disconnection_error, run_until_shutdown};
 pub use self::write::{check_write_prefix, commit_batch};
 use crate::access::Role;
 use crate::error::ApiError;

@@ -14,13 +14,13 @@ use crate::access::{Role, check_role};
 use crate::budget::check_overdraft;
 use crate::error::ApiError;
 use crate::limits::{MAX_CLOSED_CONTEXT_COUNT, MAX_KEEP_ALIVE, check_limit};
-use crate::response::{Response, SendCallback, create_json_response};
+use crate::response::{Response, create_json_response};
 use crate::route::Endpoint;
 use crate::search::{SearchScope, parse_optional_object};
 use crate::state::parse_search_request;
 use crate::state::{
     Call, ContextId, DeliveryGuard, FirstIdRequest, PageRequest, PointInTime, ScrollContext,
-    ScrollId, call_all_processes, call_process, check_year_numbers,
+    ScrollId, call_all_processes, call_process, check_year_numbers, fetch_request_id,
 };
 
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -145,11 +145,10 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
     let result = request.run_while_connected(read).await?;
     // The client may have left while this process was paused.
     request.run_while_connected(async {}).await?;
-    let has_scroll_hits = result.as_ref().is_ok_and(has_hits);
-    let mut on_send: Option<SendCallback> = None;
+    let mut pending_delivery = None;
     match &result {
-        Ok(response) if response.status == StatusCode::OK => match has_scroll_hits {
-            true => on_send = Some(Box::new(move || delivery.report_delivery())),
+        Ok(response) if response.status == StatusCode::OK => match has_hits(response) {
+            true => pending_delivery = Some(Box::new(delivery)),
             false => delivery.report_delivery(),
         },
         // The scroll's process has refused the request, so there is no lost page to close the scroll for.
@@ -163,8 +162,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         }
         result => Ok(Response {
             advanced_scroll_id: Some(id.context_id),
-            has_scroll_hits,
-            on_send,
+            delivery: pending_delivery,
             ..result?
         }),
     }
@@ -225,10 +223,7 @@ async fn create_next_page_call(
 ) -> Result<Call, ApiError> {
     let process_id = page_request.id.context_id.process_id;
     delivery.request_id = None;
-    let reply = call_process(request.api, process_id, Call::AllocateRequestId).await?;
-    let request_id = serde_json::from_slice(&reply.body).map_err(|error| {
-        Error::internal(format!("the request id of a scroll is malformed: {error}"))
-    })?;
+    let request_id = fetch_request_id(request.api, process_id).await?;
     let origin = FirstIdRequest {
         request_id,
         is_connection_reused: request.is_connection_reused,

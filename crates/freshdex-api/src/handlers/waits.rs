@@ -53,7 +53,7 @@ impl Request<'_> {
     }
 }
 
-fn create_disconnection_error() -> ApiError {
+pub fn create_disconnection_error() -> ApiError {
     Error::unavailable("the client has closed its connection").into()
 }
 

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use freshdex_core::json::write_integer;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
@@ -293,14 +294,38 @@ impl Connection {
     }
 
     /// Asks the kernel whether the input has ended, which the runtime may not have noticed yet, as after a pause.
-    pub fn has_input_ended(&self) -> bool {
+    pub fn has_input_ended(&mut self) -> bool {
+        let (socket, session) = match &mut self.stream {
+            Stream::Left(socket) => return is_input_end(peek_input(socket)),
+            Stream::Right(stream) => stream.get_mut(),
+        };
+        // The client's closing alert precedes the end of the socket's input. The session keeps any other input.
+        loop {
+            match session.process_new_packets() {
+                Ok(state) if state.peer_has_closed() => return true,
+                Ok(_) if !session.wants_read() => return false,
+                Ok(_) => {}
+                Err(_) => return true,
+            }
+            match session.read_tls(&mut &*SockRef::from(&*socket)) {
+                Ok(1..) => {}
+                result => return is_input_end(result),
+            }
+        }
+    }
+
+    /// Returns a function that asks the kernel whether the connection is open, also while a response is being written.
+    /// It returns false in doubt: unread input may be a closing alert of TLS, and the process may have no free descriptor.
+    pub fn create_open_check(&self) -> impl Fn() -> bool + use<> {
         let socket = match &self.stream {
             Stream::Left(socket) => socket,
             Stream::Right(stream) => stream.get_ref().0,
         };
-        match socket2::SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]) {
-            Ok(byte_count) => byte_count == 0,
-            Err(error) => error.kind() != io::ErrorKind::WouldBlock,
+        let duplicate = socket.as_fd().try_clone_to_owned();
+        move || {
+            duplicate.as_ref().is_ok_and(|socket| {
+                peek_input(socket).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+            })
         }
     }
 
@@ -366,6 +391,17 @@ impl Connection {
             self.stream.shutdown().await?;
         }
         Ok(is_reusable)
+    }
+}
+
+fn peek_input(socket: &impl AsFd) -> io::Result<usize> {
+    SockRef::from(socket).peek(&mut [MaybeUninit::uninit()])
+}
+
+fn is_input_end(read_result: io::Result<usize>) -> bool {
+    match read_result {
+        Ok(byte_count) => byte_count == 0,
+        Err(error) => error.kind() != io::ErrorKind::WouldBlock,
     }
 }
 
@@ -484,5 +520,34 @@ mod tests {
             assert!(result.unwrap() && !connection.has_unsent_response);
         }
         assert!(connection.has_unsent_response);
+    }
+
+    /// Blocks the thread, so that the runtime notices no input meanwhile.
+    fn wait_for_socket_input(connection: &Connection) {
+        let is_open = connection.create_open_check();
+        while is_open() {
+            std::thread::yield_now();
+        }
+    }
+
+    #[tokio::test]
+    async fn closing_alert_of_tls_ends_the_input() {
+        let (mut connection, mut client_stream) = open_tls_connection().await;
+        assert!(!connection.has_input_ended());
+        client_stream.get_mut().1.send_close_notify();
+        client_stream.flush().await.unwrap();
+        wait_for_socket_input(&connection);
+        assert!(connection.has_input_ended());
+    }
+
+    #[tokio::test]
+    async fn check_for_the_end_of_the_input_keeps_a_pipelined_tls_request() {
+        let (mut connection, mut client_stream) = open_tls_connection().await;
+        let head = b"GET / HTTP/1.1\r\n\r\n";
+        client_stream.write_all(head).await.unwrap();
+        client_stream.flush().await.unwrap();
+        wait_for_socket_input(&connection);
+        assert!(!connection.has_input_ended());
+        assert_eq!(connection.read_head().await.unwrap().unwrap(), head);
     }
 }

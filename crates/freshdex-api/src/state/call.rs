@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Api;
-use super::page_deliveries::DeliveryReport;
+use super::page_deliveries::{DeliveryReport, DeliveryState, OpenConnectionReport};
 use super::point_in_time::{list_points_in_time, search_point_in_time};
 use super::scroll::{allocate_request_id, read_scroll_page, record_delivery};
 use super::{ContextId, FirstIdRequest, PageRequest};
@@ -55,6 +55,8 @@ pub enum Call {
     /// A [`Self::ReadNextPage`] that a [`Self::ReportDelivery`] follows. From cluster version 5, or within one process.
     ReadReportedPage(PageRequest, FirstIdRequest),
     ReportDelivery(DeliveryReport),
+    /// Precedes a [`Self::ReportDelivery`] if the page takes long to write.
+    ReportOpenConnection(OpenConnectionReport),
 }
 
 /// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
@@ -71,6 +73,7 @@ pub async fn call_process(
         | Call::ReadNextPage(..)
         | Call::ReadReportedPage(..)
         | Call::ReportDelivery(_)
+        | Call::ReportOpenConnection(_)
         | Call::AllocateRequestId
         | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
         _ => Duration::ZERO,
@@ -187,7 +190,15 @@ async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
             return read_scroll_page(api, request, Some(origin), true).await;
         }
         Call::ReportDelivery(report) => {
-            record_delivery(api, report)?;
+            let is_delivered = report.is_delivered;
+            let state = DeliveryState::Ended { is_delivered };
+            record_delivery(api, report.context_id, report.request_id, state)?;
+            Value::Null
+        }
+        Call::ReportOpenConnection(report) => {
+            let later_request_id = report.later_request_id;
+            let state = DeliveryState::Writing { later_request_id };
+            record_delivery(api, report.context_id, report.request_id, state)?;
             Value::Null
         }
         Call::SearchPointInTime {

@@ -31,7 +31,7 @@ use crate::metrics::{Metrics, Report, RequestLog};
 pub use crate::context_id::ContextId;
 pub use background::BackgroundThread;
 pub use call::{Call, call_all_processes, call_process};
-pub use page_deliveries::DeliveryGuard;
+pub use page_deliveries::{DeliveryGuard, fetch_request_id};
 pub use point_in_time::PointInTime;
 pub use registry::Registry;
 pub use response_builder::{ResponsePlan, build_response};

@@ -4,7 +4,7 @@
 //! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails. If that was the
 //! last page, no later id follows, so there the sign of a lost response is that the client has replaced a persistent connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Api;
 use super::ContextId;
-use super::page_deliveries::{DeliveryReport, PageDeliveries};
+use super::page_deliveries::{DeliveryState, PageDeliveries};
 use super::write_search_response;
 use crate::budget::SourceQuota;
 use crate::budget::reserve_response;
@@ -93,6 +93,8 @@ pub struct ScrollContext {
     returned_hit_count: Option<usize>,
     /// The request that has that page, until its [report](super::page_deliveries) is processed.
     unreported_request_id: Option<u64>,
+    /// The requests whose pages the scroll has passed while they were being written, until their delivery is reported.
+    writing_request_ids: BTreeSet<u64>,
     /// Set if no report follows that page. The requests with a lower id began before it was returned.
     return_request_id: Option<u64>,
     /// Whether such a request has arrived. It may be a repetition or a concurrent request, which need different pages.
@@ -140,6 +142,7 @@ impl ScrollContext {
             page_number: 0,
             returned_hit_count: None,
             unreported_request_id: None,
+            writing_request_ids: BTreeSet::new(),
             return_request_id: None,
             has_ambiguous_request: false,
             return_time: Instant::now(),
@@ -200,31 +203,45 @@ impl ScrollContext {
         self.move_to_page(id)
     }
 
-    /// Waits for the report of an earlier request than `request_id`, and takes back its page unless that was delivered.
-    async fn settle_page(
+    /// Waits for the reports of the pages before that of `request_id`. Takes back the latest page if it was not
+    /// delivered, and fails if an earlier one was not.
+    async fn settle_pages(
         &mut self,
         deliveries: &PageDeliveries,
         context_id: ContextId,
         request_id: u64,
         deadline: Instant,
     ) -> Result<(), ApiError> {
-        let earlier_id = self.unreported_request_id.filter(|id| *id < request_id);
-        if let Some(earlier_id) = earlier_id {
-            (deliveries.wait_for_report(&[earlier_id, request_id], deadline)).await;
-        }
-        if deliveries.find_report(request_id).is_some() {
-            return Err(Error::unavailable("the client has abandoned the request").into());
-        }
-        if let Some(earlier_id) = earlier_id {
-            let is_delivered = deliveries.find_report(earlier_id).ok_or_else(|| {
+        let check_abandonment = || match deliveries.has_report(request_id) {
+            true => Err(Error::unavailable("the client has abandoned the request")),
+            false => Ok(()),
+        };
+        let unsettled_ids = (self.writing_request_ids.iter()).chain(&self.unreported_request_id);
+        let earlier_ids = Vec::from_iter(unsettled_ids.copied().filter(|id| *id < request_id));
+        for earlier_id in earlier_ids {
+            let state = (deliveries.wait_for_state(earlier_id, request_id, deadline)).await;
+            check_abandonment()?;
+            let state = state.ok_or_else(|| {
                 context_id.create_lost_error(
                     "a node has not reported whether it has delivered the previous page",
                 )
             })?;
-            self.unreported_request_id = None;
-            self.returned_hit_count = self.returned_hit_count.filter(|_| is_delivered);
+            let latest_id = self.unreported_request_id.take_if(|id| *id == earlier_id);
+            match state {
+                DeliveryState::Writing { .. } => _ = self.writing_request_ids.insert(earlier_id),
+                DeliveryState::Ended { is_delivered: true } => {
+                    self.writing_request_ids.remove(&earlier_id);
+                }
+                DeliveryState::Ended { .. } if latest_id.is_some() => {
+                    self.returned_hit_count = None
+                }
+                DeliveryState::Ended { .. } => {
+                    let reason = "a page was not delivered, and a concurrent request has passed it";
+                    return Err(context_id.create_lost_error(reason).into());
+                }
+            }
         }
-        Ok(())
+        Ok(check_abandonment()?)
     }
 
     async fn run_hit_phases(&self, hits: &[Hit]) -> Result<Option<Box<PhaseResults>>, ApiError> {
@@ -329,9 +346,14 @@ impl From<ScrollContext> for SharedScroll {
     }
 }
 
-pub(super) fn record_delivery(api: &Api, report: DeliveryReport) -> Result<(), ApiError> {
-    let scroll = (api.contexts.scrolls).use_context(report.context_id, |current| current)?;
-    scroll.deliveries.record_report(report);
+pub(super) fn record_delivery(
+    api: &Api,
+    context_id: ContextId,
+    request_id: u64,
+    state: DeliveryState,
+) -> Result<(), ApiError> {
+    let scroll = (api.contexts.scrolls).use_context(context_id, |current| current)?;
+    scroll.deliveries.record_report(request_id, state);
     Ok(())
 }
 
@@ -350,9 +372,11 @@ pub(super) async fn read_scroll_page(
         Some(origin) => {
             let deadline = arrival_time.max(context.return_time) + HOLDER_RETURN_TIMEOUT;
             let deliveries = &scroll.deliveries;
-            (context.settle_page(deliveries, id.context_id, origin.request_id, deadline)).await?;
+            (context.settle_pages(deliveries, id.context_id, origin.request_id, deadline)).await?;
             context.move_once(id, origin)?;
-            deliveries.remove_reports_before(origin.request_id);
+            deliveries.retain_reports(|id| {
+                id >= origin.request_id || context.writing_request_ids.contains(&id)
+            });
         }
         None => {
             context.move_to_page(id)?;

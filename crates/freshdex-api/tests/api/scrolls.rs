@@ -364,6 +364,77 @@ async fn forwarded_page_is_returned_again_unless_its_delivery_is_reported() {
 }
 
 #[tokio::test]
+async fn page_that_is_being_written_is_passed_only_after_a_later_report_of_its_connection() {
+    const READ_REPORTED_PAGE: u32 = 10;
+    const REPORT_DELIVERY: u32 = 11;
+    const REPORT_OPEN_CONNECTION: u32 = 12;
+    let (server, request_line) = open_scroll_with_keys(&["a", "b", "c", "d", "e"]).await;
+    let number: u64 = request_line.split(':').nth(1).unwrap().parse().unwrap();
+    let send_call = |call: Vec<u8>| {
+        let reply = server.lock_state().call_handler.as_ref().unwrap()(call.into());
+        async {
+            let (status, body): (u16, Vec<u8>) =
+                postcard::from_bytes(&reply.await.unwrap()).unwrap();
+            let body: Value = serde_json::from_slice(&body).unwrap();
+            let key = body["hits"]["hits"][0]["_id"].as_str();
+            key.map_or(status.to_string(), str::to_owned)
+        }
+    };
+    let request_page = |request_id: u64| {
+        let page_request = ((0_u64, number, 1_u64), None::<Duration>, false);
+        let call = (READ_REPORTED_PAGE, page_request, (request_id, false));
+        send_call(postcard::to_stdvec(&call).unwrap())
+    };
+    let report_delivery = |request_id: u64, is_delivered: bool| {
+        let call = (REPORT_DELIVERY, (0_u64, number), request_id, is_delivered);
+        send_call(postcard::to_stdvec(&call).unwrap())
+    };
+    let report_open_connection = |request_id: u64, later_id: u64| {
+        let call = (
+            REPORT_OPEN_CONNECTION,
+            (0_u64, number),
+            request_id,
+            later_id,
+        );
+        send_call(postcard::to_stdvec(&call).unwrap())
+    };
+    // The report of the open connection precedes the repetition.
+    assert_eq!(request_page(1).await, "b");
+    report_open_connection(1, 2).await;
+    let (page, _) = tokio::join!(request_page(3), report_delivery(1, false));
+    assert_eq!(page, "b");
+    // A delayed report does not replace the final one.
+    report_delivery(3, false).await;
+    report_open_connection(3, 5).await;
+    assert_eq!(request_page(4).await, "b");
+    // Two concurrent requests pass the page of request 4, which is then lost.
+    report_open_connection(4, 8).await;
+    assert_eq!(request_page(6).await, "c");
+    report_delivery(6, true).await;
+    assert_eq!(request_page(7).await, "d");
+    report_delivery(7, true).await;
+    report_delivery(4, false).await;
+    assert_eq!(request_page(9).await, "404");
+    assert_eq!(request_page(10).await, "404");
+}
+
+#[tokio::test]
+async fn page_that_counts_as_undelivered_is_not_sent() {
+    let (server, request_line) = open_scroll().await;
+    let pause = server.service.pause_lock.write().await;
+    // This much pipelined input hides the end of the input from the handler, but not from the last check.
+    let padding = "\n".repeat(16 << 10);
+    let text = format!("{request_line} HTTP/1.1\r\nHost: localhost\r\n\r\n{padding}");
+    let mut socket = send_text(&server, &text).await;
+    socket.shutdown().await.unwrap();
+    drop(pause);
+    let response = read_until_closed(socket).await;
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+    let page = (server.send_request(&request_line, "").await).expect_json(200);
+    assert_eq!(page["hits"]["hits"][0]["_id"], "b");
+}
+
+#[tokio::test]
 async fn forwarding_node_reports_a_delivery_or_closes_the_scroll_during_an_upgrade() {
     let lost_reply = || Err(freshdex_core::Error::unavailable("no reply"));
     // The calls are `ReportDelivery` with its flag, and `CloseScrolls`.

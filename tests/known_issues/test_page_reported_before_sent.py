@@ -6,7 +6,7 @@ import time
 from contextlib import closing
 
 from cluster_harness import HOST, SETUP_TIMEOUT_SECONDS, ClusterTest, SetupError, load_concurrent_tests
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -17,7 +17,7 @@ MAPPINGS = {"properties": {"blob": {"type": "keyword", "index": False, "doc_valu
 
 
 class UnsentPageTest(ClusterTest):
-    def ends_early(self, kills_gateway: bool) -> bool:
+    def ends_early(self, kills_gateway: bool, has_concurrent_request: bool = False) -> bool:
         """Returns whether the repetition gets an empty page. Node 0 holds the scroll and its shard."""
         cluster = self.start_cluster()
         cluster.create_index("shop", mappings=MAPPINGS)
@@ -33,6 +33,8 @@ class UnsentPageTest(ClusterTest):
                 if partial_response.status != 200:
                     raise SetupError(f"expected the status 200, found {partial_response.status}")
                 time.sleep(0.5)
+                if has_concurrent_request:
+                    self.assertEqual(cluster.fetch_json("POST", "/_search/scroll", body)["hits"]["hits"], [])
                 if kills_gateway:
                     cluster.processes[1].kill()
                     self.assertRaises((http.client.IncompleteRead, OSError), partial_response.read)
@@ -40,9 +42,11 @@ class UnsentPageTest(ClusterTest):
         response = cluster.send_request("POST", "/_search/scroll", body)
         return response.status == 200 and not response.body["hits"]["hits"]
 
-    @expect_failure
     def test_page_that_a_killed_node_has_not_sent_is_not_skipped(self) -> None:
         check_promise(self.ends_early(kills_gateway=True), False)
+
+    def test_page_that_a_concurrent_request_has_passed_is_not_skipped(self) -> None:
+        self.assertFalse(self.ends_early(kills_gateway=True, has_concurrent_request=True))
 
     def test_page_that_the_client_has_not_read_is_not_skipped(self) -> None:
         self.assertFalse(self.ends_early(kills_gateway=False))
