@@ -289,6 +289,27 @@ impl Gateway {
         let content = indexes.into_iter().map(describe_index).collect();
         (self.create_restored_indexes(content, targets, create_change)).await
     }
+
+    /// Removes from the catalog, and from `snapshots`, those whose name `repository` does not have.
+    ///
+    /// Below cluster version 5, only its entry keeps a repeated deletion from selecting another cluster's snapshot.
+    async fn remove_unambiguous_snapshots(
+        &self,
+        repository: &ExternalRepository,
+        snapshots: &mut Vec<&SnapshotDescription>,
+    ) -> Result<()> {
+        if snapshots.is_empty() {
+            return Ok(());
+        }
+        let repository = repository.clone();
+        let stored =
+            (self.call_repository(async move { repository.list_snapshots().await })).await?;
+        let removed = snapshots.extract_if(.., |snapshot| {
+            stored.iter().all(|other| other.name != snapshot.name)
+        });
+        let change = RetentionChange::DeleteSnapshots(removed.map(|other| other.id).collect());
+        self.change_retention(change).await.map(drop)
+    }
 }
 
 #[async_trait]
@@ -419,8 +440,8 @@ impl SnapshotService for Gateway {
         let state = self.load_retention_state().await?;
         check_writable(&state, repository_name)?;
         let snapshot_ids = snapshot_ids.to_vec();
-        let mut change = RetentionChange::DeleteSnapshots(snapshot_ids.clone());
         let Some(location) = &state.retention.find_repository(repository_name)?.location else {
+            let change = RetentionChange::DeleteSnapshots(snapshot_ids);
             return self.change_retention(change).await.map(drop);
         };
         for index_id in Vec::from_iter(
@@ -433,25 +454,43 @@ impl SnapshotService for Gateway {
             }
         }
         (self.endpoint.state.load()).check_snapshots_unused(&location.url, &snapshot_ids)?;
+        // Both branches release the pins, whether or not the repository is reachable.
+        let mut kept_snapshots = Vec::new();
         if state.get_cluster_version() >= ClusterVersion::V5 {
-            change = RetentionChange::StartDeletion(Deletion {
+            let deletion = Deletion {
                 location: location.clone(),
                 snapshot_ids: snapshot_ids.clone(),
-            });
+            };
+            (self.change_retention(RetentionChange::StartDeletion(deletion))).await?;
+        } else {
+            let snapshots = state.retention.list_snapshots(repository_name);
+            kept_snapshots.extend(snapshots.map(|snapshot| &snapshot.description));
+            kept_snapshots.retain(|snapshot| snapshot_ids.contains(&snapshot.id));
+            for snapshot in (kept_snapshots.iter()).filter(|other| other.end_millis.is_none()) {
+                let reason = "its deletion has started".to_owned();
+                (self.change_retention(RetentionChange::FailSnapshot(snapshot.id, reason))).await?;
+            }
         }
-        // This releases the pins, whether or not the repository is reachable.
-        self.change_retention(change).await?;
         let remove_entries = async {
             let repository = self.replicas.open_repository(location)?;
             let copy = repository.clone();
             (self.call_repository(async move { copy.delete_snapshots(&snapshot_ids).await }))
                 .await?;
+            (self.remove_unambiguous_snapshots(&repository, &mut kept_snapshots)).await?;
             Ok::<_, Error>(repository)
         };
         let repository = (remove_entries.await)
             .map_err(|error| error.into_partial_failure("the deletion has started"))?;
         let result = self.run_store_task(async move { repository.collect_garbage().await });
-        (result.await).map_err(|error| error.into_partial_failure("the snapshot was deleted"))
+        (result.await).map_err(|error| error.into_partial_failure("the snapshot was deleted"))?;
+        let Some(SnapshotDescription { name, .. }) = kept_snapshots.first() else {
+            return Ok(());
+        };
+        let feature = format!(
+            "the files of [{repository_name}:{name}] are deleted, but removing its entry beside another cluster's \
+             snapshot of that name"
+        );
+        (state.get_cluster_version()).check_feature(ClusterVersion::V5, &feature)
     }
 
     async fn restore_snapshot(

@@ -11,7 +11,7 @@ from cluster_harness import (
     get_release_binary,
     load_concurrent_tests,
 )
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -50,10 +50,14 @@ class RepeatedDeletionTest(ClusterTest):
         statuses.append(second.send_request("GET", SNAPSHOT_PATH).status)
         if statuses != [504, 200]:
             raise SetupError(f"expected a deletion with 504 that keeps the other snapshot, found {statuses}")
-        first.send_request("DELETE", SNAPSHOT_PATH)
+        statuses = [first.send_request("DELETE", SNAPSHOT_PATH).status for _ in range(2)]
         check_promise(second.restore_snapshot().status, 200)
+        self.assertEqual(statuses, [400 if is_upgrading else 404] * 2)
+        second.wait_until_green()
+        second.fetch_json("DELETE", SNAPSHOT_PATH)
+        self.assertEqual(first.send_request("DELETE", SNAPSHOT_PATH).status, 200 if is_upgrading else 404)
+        self.assertEqual(first.fetch_json("GET", "/_snapshot/backups/_all")["snapshots"], [])
 
-    @expect_failure
     def test_repeated_deletion_keeps_the_other_snapshot_during_an_upgrade(self) -> None:
         self.check_repeated_deletion(is_upgrading=True)
 
