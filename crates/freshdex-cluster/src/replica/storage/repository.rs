@@ -41,9 +41,11 @@ use super::restore::ShardImage;
 use crate::catalog::{ClusterState, ShardKey};
 use crate::config::NodeConfig;
 use crate::replica::ReplicaHost;
+use crate::replica::recovery_progress::TableFetches;
 
 const INDEX_PATH: &str = "index";
 const MAX_DELETED_ID_COUNT: usize = 1000;
+const CONCURRENT_DESCRIPTORS: usize = 4;
 /// The chunks of all copies of a node have at most this size in memory.
 const MAX_COPY_MEMORY_BYTES: u64 = 512 << 20;
 
@@ -218,10 +220,19 @@ impl ExternalRepository {
         index: &RepositoryIndex,
         mut visit: impl FnMut(u64, Result<Descriptor>) -> Result<()>,
     ) -> Result<()> {
-        for (snapshot_id, entry) in &index.snapshots {
-            if let Some(path) = &entry.descriptor_path {
-                visit(*snapshot_id, self.store.read_large_record(path).await)?;
-            }
+        // An archived descriptor is denied permanently.
+        let store = &self.store.without_denial_retries();
+        let paths = Vec::from_iter(
+            (index.snapshots.iter())
+                .filter_map(|(id, entry)| Some((*id, entry.descriptor_path.clone()?))),
+        );
+        let read_descriptor = |(snapshot_id, path): (u64, String)| async move {
+            (snapshot_id, store.read_large_record(&path).await)
+        };
+        let reads = stream::iter(paths).map(read_descriptor);
+        let mut descriptors = reads.buffered(CONCURRENT_DESCRIPTORS);
+        while let Some((snapshot_id, descriptor)) = descriptors.next().await {
+            visit(snapshot_id, descriptor)?;
         }
         Ok(())
     }

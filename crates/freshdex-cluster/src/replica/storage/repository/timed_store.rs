@@ -42,7 +42,8 @@ impl TimedStore {
         }
     }
 
-    /// Returns the same store for reads that the caller can do without. They fail soon after a 401 or 403.
+    /// Returns the same store for reads that the caller can do without. They fail soon after a 401 or 403, and
+    /// not with [`ErrorKind::DeadlineExceeded`].
     pub fn without_denial_retries(&self) -> Self {
         Self {
             retries_denials: false,
@@ -99,13 +100,18 @@ impl TimedStore {
                 break;
             }
         }
-        let cause = last_denial.lock().take().unwrap_or_else(|| {
+        let denial = last_denial.lock().take();
+        let kind = match denial.is_some() && !self.retries_denials {
+            true => ErrorKind::Unavailable,
+            false => ErrorKind::DeadlineExceeded,
+        };
+        let cause = denial.unwrap_or_else(|| {
             "check that its bucket exists and that the node's credentials allow access".to_owned()
         });
         let message = format!(
             "repository {url} has not completed a {method} of {path} within {duration:?}: {cause}"
         );
-        Err(Error::new(ErrorKind::DeadlineExceeded, message))
+        Err(Error::new(kind, message))
     }
 
     /// Fails if the object is missing. `expected_bytes` only affects hedging.

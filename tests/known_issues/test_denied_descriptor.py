@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from cluster_harness import ClusterTest, encode_store_error, load_concurrent_tests
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -31,7 +31,6 @@ class DeniedDescriptorTest(ClusterTest):
         status = cluster.send_request("DELETE", "/_snapshot/backups/tuesday").status
         check_promise((status, set(cluster.store.list_objects("backups/snapshots/"))), (200, monday_paths))
 
-    @expect_failure
     def test_deletion_frees_its_files_beside_a_denied_descriptor(self) -> None:
         self.check_deletion("/descriptor-")
 
