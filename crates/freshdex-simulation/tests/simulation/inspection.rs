@@ -138,8 +138,11 @@ fn each_object_that_a_retired_index_retains_is_verified() {
             ensure!(index.name == source, "wrong name {}", index.name);
             let mut problems = index.inspect_shard(0, true).await.problems;
             for successor in &catalog.indexes {
-                if successor.get_index().definition.name == source {
-                    problems.extend(successor.inspect_shard(0, true).await.problems);
+                let definition = &successor.get_index().definition;
+                if definition.name == source {
+                    for shard_id in 0..definition.get_shard_count() {
+                        problems.extend(successor.inspect_shard(shard_id, true).await.problems);
+                    }
                 }
             }
             Ok((index.id, problems))
