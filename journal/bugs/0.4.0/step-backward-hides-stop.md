@@ -9,3 +9,5 @@
 - **Test:** `step_backward_during_a_stop_adds_no_later_write` failed in 5 of its 6 seeds before the fix.
 - **Cost:** each step backward of 0.1 s or more on any node makes an index with a history wait for a catalog write, as a step forward does.
 - **Remains:** a step of less than twice the stop. If both are equal, no clock of the node shows anything, so only a round trip before each write could notice it. `known_issue_step_backward_by_the_duration_of_a_stop_adds_later_writes` shows that.
+- **Why that cannot be fixed:** a round trip helps only if another node's clock has run. In half of the test's seeds all three nodes stop and step together, as virtual machines on one host can. Every clock reading and message is then the same as in a run without the stop, whose write belongs in the restore. Only the store's times differ, and they equal those of a store whose clock has stepped forward. So [no rule restores both exactly](restore-after-clock-correction.md).
+  The [confirmation of heartbeats](delayed-clock-reading.md) does not help a single stopped node either, because it counts the age on that node's clock. A round trip before each write would, at the cost of one for every write to an index with a history. It was not built.

@@ -96,6 +96,13 @@ pub(crate) enum CoordinationMessage {
     /// A [`Self::ProvisionalViewRequest`] that the voters cannot confirm. From cluster version 5, or to the sender itself.
     #[strum(serialize = "ViewRequest")]
     StoredViewRequest(ViewRequest),
+    /// Answers a heartbeat while an index has a history. It is sent only within the lease. From cluster version 5.
+    ClockConfirmation {
+        /// The [`Report::clock_micros`] of the heartbeat.
+        report_micros: u64,
+        /// The coordinator's reading after the heartbeat's arrival.
+        clock_micros: u64,
+    },
 }
 
 impl Notification for CoordinationMessage {

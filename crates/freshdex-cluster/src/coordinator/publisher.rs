@@ -43,6 +43,8 @@ pub(crate) struct Publisher {
     receivers: BTreeMap<NodeId, Receiver>,
     has_waiting_receiver: bool,
     next_broadcast_time: Time,
+    /// The sender and the clock reading of each heartbeat since the last poll.
+    heartbeat_readings: Vec<(NodeId, u64)>,
 }
 
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Publisher {
             receivers: BTreeMap::new(),
             has_waiting_receiver: false,
             next_broadcast_time: Time::ZERO,
+            heartbeat_readings: Vec::new(),
         }
     }
 
@@ -129,6 +132,23 @@ impl Publisher {
         let receiver = self.receivers.entry(report.member.id).or_default();
         receiver.routing_revision = report.routing_revision;
         receiver.publication_id = report.publication_id;
+        if !report.has_only_progress && *report.supported_versions.end() >= ClusterVersion::V5.0 {
+            (self.heartbeat_readings).push((report.member.id, report.clock_micros));
+        }
+    }
+
+    /// Answers the heartbeats since the last poll, whose senders need that to write to an index with a history.
+    fn confirm_clocks(&mut self, context: &mut Context, state: &ClusterState, has_lease: bool) {
+        let is_confirmed = has_lease
+            && context.state.get_cluster_version() >= ClusterVersion::V5
+            && state.retention.wall_clock.has_readings();
+        for (node_id, report_micros) in self.heartbeat_readings.drain(..).filter(|_| is_confirmed) {
+            let message = CoordinationMessage::ClockConfirmation {
+                report_micros,
+                clock_micros: context.read_clock(),
+            };
+            context.send_directly(node_id, message);
+        }
     }
 
     /// Sends the node a publication in the next poll, whether or not it is a member.
@@ -248,6 +268,7 @@ impl Publisher {
     ) {
         // The poll's own time may precede a pause of the process, and a query of this node after it.
         let has_lease = context.runtime.get_lease_time() < lease_end;
+        self.confirm_clocks(context, state, has_lease);
         let is_broadcast = !heartbeats.is_empty()
             || context.now >= self.next_broadcast_time
             || (has_lease && !self.is_scheduled);

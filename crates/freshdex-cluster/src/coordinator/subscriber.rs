@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
@@ -20,6 +21,9 @@ use crate::rpc::Context;
 /// An index with a history is writable only while the last clock reading from a lease holder is at most this old. The
 /// cluster clock may have jumped since, and a write without that jump gets the timestamp of an earlier time. With the
 /// clock rate margin, this stays below the 1 s tolerance of a restore.
+///
+/// A delayed reading can include a jump, and so look new. From cluster version 5, the age therefore also counts from
+/// this node's own reading in the last heartbeat that a lease holder has answered.
 const MAX_CLOCK_READING_AGE: Duration = Duration::from_millis(750);
 
 pub(crate) struct Subscriber {
@@ -34,6 +38,8 @@ pub(crate) struct Subscriber {
     last_publication_request: (IndexId, Timestamp),
     /// The highest cluster clock reading that a coordinator has sent while it held the lease.
     coordinator_clock_micros: u64,
+    /// The highest reading of this node that a lease holder has answered with its own.
+    confirmed_report_micros: u64,
     /// The indexes whose `is_writable` in the context is cleared because of [`MAX_CLOCK_READING_AGE`].
     suspended_ids: BTreeSet<IndexId>,
     /// The indexes whose highest prepare timestamp has changed, until their replicas are woken.
@@ -57,6 +63,7 @@ impl Subscriber {
             unconfirmed_ids: BTreeSet::new(),
             last_publication_request: Default::default(),
             coordinator_clock_micros: 0,
+            confirmed_report_micros: 0,
             suspended_ids: BTreeSet::new(),
             written_index_ids: Vec::new(),
         }
@@ -242,6 +249,16 @@ impl Subscriber {
         }
     }
 
+    pub(crate) fn receive_clock_confirmation(
+        &mut self,
+        context: &mut Context,
+        report_micros: u64,
+        clock_micros: u64,
+    ) {
+        context.observe_clock(clock_micros);
+        self.confirmed_report_micros = self.confirmed_report_micros.max(report_micros);
+    }
+
     fn is_current_publication(&self, context: &Context, publication_id: PublicationId) -> bool {
         publication_id == self.publication.id && self.publication.get_term() == context.state.term
     }
@@ -256,9 +273,12 @@ impl Subscriber {
 
     /// Suspends or resumes the writes to the indexes with a history, according to [`MAX_CLOCK_READING_AGE`].
     pub(crate) fn poll_clock_reading_age(&mut self, context: &mut Context) {
+        let reading_micros = match context.state.get_cluster_version() >= ClusterVersion::V5 {
+            true => (self.coordinator_clock_micros).min(self.confirmed_report_micros),
+            false => self.coordinator_clock_micros,
+        };
         // The age is a difference of cluster clock readings, so it includes the message's delay and a stop of the monotonic clock.
-        let expiry_micros =
-            self.coordinator_clock_micros + MAX_CLOCK_READING_AGE.as_micros() as u64;
+        let expiry_micros = reading_micros + MAX_CLOCK_READING_AGE.as_micros() as u64;
         if context.state.retention.wall_clock.has_readings() && context.read_clock() > expiry_micros
         {
             for (index_id, _) in context.state.retention.list_windows() {

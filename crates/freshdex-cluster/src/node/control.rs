@@ -356,6 +356,13 @@ impl ControlLoop {
             CoordinationMessage::ConfirmedRequests(requests) => {
                 self.heartbeat.subscriber.receive_confirmations(&requests);
             }
+            CoordinationMessage::ClockConfirmation {
+                report_micros,
+                clock_micros,
+            } => {
+                let subscriber = &mut self.heartbeat.subscriber;
+                subscriber.receive_clock_confirmation(context, report_micros, clock_micros);
+            }
             CoordinationMessage::LeaseHeartbeat(heartbeat) => {
                 if let Some(grant) = self.candidate.receive_heartbeat(context, from, &heartbeat) {
                     context.send_directly(from, CoordinationMessage::Grant(grant));

@@ -267,10 +267,8 @@ fn delay_takeovers(cluster: &Cluster, isolated_machine: usize, duration: Duratio
 }
 
 /// The messages with a jump of the cluster clock arrive 6 s late at a gateway and owner, and the later ones are lost.
-#[test]
-#[should_panic(expected = "which was written later")]
-fn known_issue_delayed_reading_with_a_jump_adds_a_later_write() {
-    run_with_operator(4, async |_, operator| {
+fn check_restore_after_delayed_jump(config: NodeConfig) {
+    run_with_configured_operator(4, config, async |_, operator| {
         let (workload, cluster) = (&operator.workload, &operator.workload.cluster);
         let (_, shard_id, isolated) = prepare_isolation(&operator).await?;
         let (coordinator, machines) = (find_coordinator(cluster)?, [isolated.process.machine]);
@@ -295,6 +293,20 @@ fn known_issue_delayed_reading_with_a_jump_adds_a_later_write() {
         let name = operator.restore_time(restored_time).await?;
         operator.check_copy(&name).await?;
         workload.check_with_receipts(&receipts)
+    });
+}
+
+#[test]
+fn delayed_reading_with_a_jump_adds_no_later_write() {
+    check_restore_after_delayed_jump(create_node_config());
+}
+
+#[test]
+#[should_panic(expected = "which was written later")]
+fn known_issue_delayed_reading_with_a_jump_adds_a_later_write_at_cluster_version_4() {
+    check_restore_after_delayed_jump(NodeConfig {
+        max_cluster_version: 4,
+        ..create_node_config()
     });
 }
 
