@@ -15,7 +15,6 @@ from cluster_harness import (
     SetupError,
     create_bulk,
     load_concurrent_tests,
-    poll_result,
     repeat_test,
     require_result,
 )
@@ -153,26 +152,6 @@ class ExportTest(ClusterTest):
 
 
 class RestoreTest(ClusterTest):
-    @expect_failure
-    def test_recoveries_list_the_copy_from_a_repository(self) -> None:
-        cluster, is_copying, is_finished = self.create_cluster(), self.create_event(), self.create_event()
-
-        def delay_files(method: str, path: str, forward_request: Callable[[], bytes]) -> bytes:
-            if method == "GET" and path.startswith("/backups/") and "/files/" in path:
-                is_copying.set()
-                is_finished.wait()
-            return forward_request()
-
-        cluster.intercept_requests(delay_files)
-        cluster.start_nodes()
-        cluster.create_index("shop")
-        cluster.write_rows("shop", range(100))
-        cluster.register_repository()
-        cluster.create_snapshot()
-        cluster.restore_snapshot()
-        require_result(is_copying.is_set, "a GET of a table file in the repository")
-        check_promise(len(poll_result(lambda: cluster.fetch_json("GET", "/_cat/recovery?format=json"), 5)), 1)
-
     def test_inspect_checks_the_snapshot_of_a_deleted_index(self) -> None:
         cluster = self.start_cluster()
         directory = cluster.create_index("shop")

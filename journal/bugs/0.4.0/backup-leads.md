@@ -5,7 +5,7 @@ These complete the table in [tester-leads.md](tester-leads.md#operators-tools). 
 | Lead | Result |
 |---|---|
 | snapshots: the rate limits apply to each index or snapshot | So they do, by the code, and docs/snapshots.md says so |
-| snapshots: `_cat/recovery` during the copy from a repository | Confirmed: it lists nothing. It is in the README, without a fix |
+| snapshots: `_cat/recovery` during the copy from a repository | [Fixed](recoveries-omit-restore.md) |
 | snapshots: 500 snapshots in the store | [Fixed](store-snapshots-prevent-backups.md) |
 | snapshots: 300 small indexes took 36 s | Not run. It concerns only speed |
 | snapshots: a `FAILED` snapshot hides another cluster's | [Fixed](failed-snapshot-deletion-removes-other-backup.md) |

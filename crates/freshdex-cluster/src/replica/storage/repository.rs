@@ -351,7 +351,7 @@ impl ExternalRepository {
                 }
             }
             let to = get_file_directory(&file_key, snapshot_id);
-            copier.copy_file(&file, &from, &to).await?;
+            copier.copy_file(&file, &from, &to, drop).await?;
             Ok::<_, Error>((file_key, snapshot_id))
         };
         let writers = stream::iter(files).map(store_file);
@@ -495,12 +495,13 @@ impl RepositoryShard {
         &self.repository.store
     }
 
-    /// Copies the files of `image` into the directory of the shard `key` in `target`.
+    /// Copies the files of `image` into the directory of the shard `key` in `target`, and adds the progress to `fetches`.
     pub(super) async fn copy_files(
         &self,
         image: &ShardImage,
         target: &TimedStore,
         key: ShardKey,
+        fetches: &TableFetches,
     ) -> Result<()> {
         let directory = &key.to_files_directory();
         let copier = &Copier {
@@ -517,7 +518,9 @@ impl RepositoryShard {
             let file_key = get_file_key(image, &file);
             let writer_id = self.descriptor.writer_ids.get(&file_key).copied();
             let from = get_file_directory(&file_key, writer_id.unwrap_or_default());
-            (copier.copy_file(&file, &from, &format!("{directory}/{}", file.name))).await
+            let to = format!("{directory}/{}", file.name);
+            let add_bytes = |size_bytes| fetches.add_bytes(key, &file.name, size_bytes);
+            copier.copy_file(&file, &from, &to, add_bytes).await
         };
         let files = Vec::from_iter(image.base.table.list_files().cloned());
         let copies = stream::iter(files).map(copy_file);

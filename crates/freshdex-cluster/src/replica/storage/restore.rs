@@ -189,7 +189,10 @@ impl Restore {
             source.ok_or_else(|| Error::unavailable("the shard's restore has ended"))?;
         let cluster_store = host.create_timed_store(&host.transfer_store);
         if let Some(repository) = &repository {
-            (repository.copy_files(&image, &cluster_store, self.key)).await?;
+            let fetches = &host.table_fetches;
+            let _fetch = fetches.start_fetch(self.key);
+            fetches.set_manifest(self.key, &image.base.table);
+            (repository.copy_files(&image, &cluster_store, self.key, fetches)).await?;
         }
         let flushed_timestamp = self.committed.value.table.get_flushed_timestamp();
         if flushed_timestamp < image.timestamp {
@@ -223,6 +226,8 @@ impl Restore {
         let (object, purpose) = (self.object.clone(), LoadPurpose::Takeover);
         let (storage, writer) =
             ReplicaStorage::open(&host, self.key, object, manifest, purpose).await?;
+        // The replay is reported as the stage that loads the table.
+        let _fetch = host.table_fetches.start_fetch(self.key);
         let mut replay = Replay {
             writer,
             time,

@@ -204,10 +204,20 @@ impl<'a> Copier<'a> {
     }
 
     /// An existing copy is verified, because release 0.3.0 uploads the chunks of a file before it knows their checksum.
-    pub async fn copy_file(&self, file: &FileReference, from: &str, to: &str) -> Result<()> {
+    ///
+    /// `add_bytes` gets the size of each part that the target has.
+    pub async fn copy_file(
+        &self,
+        file: &FileReference,
+        from: &str,
+        to: &str,
+        add_bytes: impl Fn(u64) + Sync,
+    ) -> Result<()> {
         if self.has_intact_copy(file, to).await {
+            add_bytes(file.size_bytes);
             return Ok(());
         }
+        let add_bytes = &add_bytes;
         let checksums = &self.compute_chunk_checksums(file, from).await?;
         let write_chunk = |chunk: Chunk<'a>| async move {
             if chunk.checksum != checksums[chunk.number] {
@@ -215,6 +225,7 @@ impl<'a> Copier<'a> {
             }
             let path = format!("{to}/{}", chunk.number);
             self.target.put_object(&path, chunk.content.clone()).await?;
+            add_bytes(chunk.content.len() as u64);
             drop(chunk);
             self.record_request("PUT", &path);
             Ok(())
