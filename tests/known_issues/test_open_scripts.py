@@ -15,13 +15,13 @@ class StoredValueTest(SharedNodeTestCase):
         return response.body["get"]["_source"]["r"] if response.status == 200 else None
 
     @expect_failure
-    def test_source_iterates_in_the_order_of_its_document(self) -> None:
-        keys = self.run_script("ctx._source.r = new ArrayList(ctx._source.keySet())", {"b": 1, "a": 2})
-        check_promise(keys in (None, ["b", "a"]), True)
+    def test_middle_key_of_the_source_is_that_of_its_document(self) -> None:
+        key = self.run_script("ctx._source.r = new ArrayList(ctx._source.keySet())[1]", {"b": 1, "a": 2, "c": 3})
+        check_promise(key in (None, "a"), True)
 
     @expect_failure
-    def test_boxed_parameter_refuses_an_integer(self) -> None:
-        script = "Double copy(Double x) { return x } ctx._source.r = copy(ctx._source.stock)"
+    def test_boxed_variable_refuses_an_integer_that_is_computed_from_a_def_variable(self) -> None:
+        script = "def stock = ctx._source.stock; Double x = stock + 1; ctx._source.r = x"
         check_promise(self.run_script(script, {"stock": 3}), None)
 
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshdex_core::json::{JsonReader, JsonValue, write_string};
+use freshdex_core::json::{JsonReader, JsonValue, decode_text, write_string};
 use freshdex_core::{Error, Result};
 
 #[derive(Debug, PartialEq)]
@@ -37,6 +37,19 @@ impl Effect<'_> {
             Removal::Merged(names) | Removal::Members(names) => names.contains(name),
             Removal::All => true,
         }
+    }
+
+    /// Returns whether the two effects differ at most in the order of the members of their objects.
+    pub(crate) fn is_equivalent(&self, other: &Self) -> bool {
+        // Invalid members fail in the validation of the row.
+        let [members, other_members] = [self, other].map(|effect| {
+            let mut members =
+                JsonValue::parse_text(decode_text(&effect.members_json).ok()?).ok()?;
+            members.sort_keys();
+            Some(members)
+        });
+        (self.key, self.operation, &self.removal, members)
+            == (other.key, other.operation, &other.removal, other_members)
     }
 
     /// Returns the whole new source.

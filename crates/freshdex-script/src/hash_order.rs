@@ -82,6 +82,10 @@ impl HashOrder {
         self.keys.remove(index);
     }
 
+    pub fn reverse_keys(&mut self) {
+        self.keys.reverse();
+    }
+
     pub fn clear_keys(&mut self) {
         self.keys.clear();
     }

@@ -80,13 +80,21 @@ pub struct Map<'a> {
     pub version: u32,
     /// Counts the changes that add or remove keys.
     pub structure_version: u32,
-    /// `None` if the map iterates in the order of `content`, as a stored object does.
+    /// `None` if the map iterates in the order of `content`, as a stored object does in an update.
     pub hash_order: Option<HashOrder>,
     /// Whether a new key is added by `compute` or `merge`.
     pub prepends_keys: bool,
 }
 
 impl<'a> Map<'a> {
+    /// Reverses the order in which the keys were inserted.
+    pub fn reverse_keys(&mut self) {
+        self.content.reverse();
+        if let Some(order) = &mut self.hash_order {
+            order.reverse_keys();
+        }
+    }
+
     /// Returns the entries in the order of an iteration.
     pub fn list_entries(&self) -> Vec<(&'a str, Value<'a>)> {
         let entries = Vec::from_iter(self.content.iter().map(|(&key, &value)| (key, value)));
@@ -112,6 +120,8 @@ pub struct Heap<'a> {
     pub needs_whole_source: Cell<bool>,
     /// Whether the run has found a dotted key of a mapped object in its row.
     pub has_stored_dotted_key: bool,
+    /// Whether the objects of the row are `HashMap`s.
+    pub has_hashed_source: bool,
     pub semantics: SemanticsVersion,
     /// The JSON text of each imported string in which U+FFFD may stand for half of a surrogate pair, by its address and length.
     original_texts: RefCell<BTreeMap<(usize, usize), &'a str>>,
@@ -148,6 +158,7 @@ impl<'a> Heap<'a> {
             work_bytes: Cell::new(0),
             needs_whole_source: Cell::new(false),
             has_stored_dotted_key: false,
+            has_hashed_source: false,
             semantics,
             original_texts: RefCell::default(),
             pending_texts: VecDeque::new(),
@@ -472,9 +483,9 @@ impl<'a> Heap<'a> {
                 for (key, tree) in members {
                     entries.insert(self.import_text(key), self.import_tree(tree, origin)?);
                 }
-                match origin {
-                    Origin::Params => self.create_hash_map(entries, origin),
-                    _ => self.create_map(entries, origin),
+                match origin == Origin::Params || self.has_hashed_source {
+                    true => self.create_hash_map(entries, origin),
+                    false => self.create_map(entries, origin),
                 }
             }
         })

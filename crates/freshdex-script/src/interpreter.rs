@@ -38,6 +38,9 @@ pub struct Interpreter<'a> {
     pub(crate) params: Option<ParsedParams<'a>>,
     /// Whether the script may assign `ctx._id`. No logged script may.
     pub allows_key_change: bool,
+    /// Whether the objects of an existing row are `HashMap`s, as in OpenSearch outside of an update. Those of an upsert's
+    /// document always are.
+    pub has_hashed_source: bool,
 }
 
 /// The parameters, which are the first collections of the heap.
@@ -61,6 +64,7 @@ impl<'a> Interpreter<'a> {
             heap: Heap::new(arena, schema, semantics),
             params: None,
             allows_key_change: false,
+            has_hashed_source: false,
         }
     }
 
@@ -80,17 +84,41 @@ impl<'a> Interpreter<'a> {
         self.heap.has_stored_dotted_key
     }
 
-    /// Runs the script again with `ctx._source` as an ordinary map. The work of both runs is added.
+    /// Runs the script again with `ctx._source` as an ordinary map. The work of all runs is added.
+    ///
+    /// A row does not keep the order of its top-level members. From semantics version 5, the script therefore fails
+    /// if the reverse order gives it another effect.
     pub fn repeat_on_whole_source(
         &mut self,
         row: RowMetadata<'a>,
         source_json: &'a str,
     ) -> Result<Effect<'a>, ScriptError> {
+        let effect = self.run_on_source_map(row, source_json, false)?;
+        if self.heap.has_version_5()
+            && !effect.is_equivalent(&self.run_on_source_map(row, source_json, true)?)
+        {
+            return Err(create_argument_error(
+                "the result of the script depends on the order of the members of [ctx._source], which a row does \
+                 not keep; iterate over a sorted list of its keys",
+            ));
+        }
+        Ok(effect)
+    }
+
+    fn run_on_source_map(
+        &mut self,
+        row: RowMetadata<'a>,
+        source_json: &'a str,
+        is_reversed: bool,
+    ) -> ScriptResult<Effect<'a>> {
         let work_bytes = self.get_work_bytes();
         let effect = self.compute_effect(row, &mut |_| None, |run| {
             run.source = run
                 .heap
                 .import_value(SourceValue::Json(source_json), Origin::Script)?;
+            if is_reversed && let Value::Map(index) = run.source {
+                run.heap.maps[index].reverse_keys();
+            }
             if run.heap.has_path_rule() {
                 run.heap.bind_paths("", run.source)?;
             } else if let Value::Map(index) = run.source {
@@ -187,6 +215,7 @@ impl<'a> Interpreter<'a> {
         heap.work_bytes.set(0);
         heap.needs_whole_source.set(false);
         heap.has_stored_dotted_key = false;
+        heap.has_hashed_source = self.has_hashed_source || row.document_version.is_none();
         heap.key_uses.take();
         heap.entry_table.take();
         heap.stream_steps.clear();

@@ -11,9 +11,19 @@ use crate::syntax::{Operator, Selector, Suffix};
 pub enum TargetType {
     Declared,
     Inferred,
+    /// Like `Declared`, with this boxed type.
+    Boxed(Type),
 }
 
 impl TargetType {
+    /// Returns the context of a value for a variable, a parameter or a result of type `declared`.
+    pub fn from_declaration(declared: Type) -> Self {
+        match declared > Type::Def {
+            true => Self::Boxed(declared),
+            false => Self::Declared,
+        }
+    }
+
     /// Returns the context of a key, an argument or an assigned value of a receiver.
     pub fn from_receiver(receiver_type: Type) -> Self {
         match receiver_type {

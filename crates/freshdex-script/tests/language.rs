@@ -236,12 +236,14 @@ fn collection_converts_to_a_string_as_in_java() {
             "[null, a, 1.0, {}, []]",
         ),
         ("String.valueOf($.m.entrySet())", "[k={x=1.5}]"),
-        ("'' + $", "{n=7, s=text, l=[1, [2]], m={k={x=1.5}}}"),
+        // The length of `{n=7, s=text, l=[1, [2]], m={k={x=1.5}}}` in any order.
+        ("'' + ('' + $).length()", "40"),
     ] {
         let text = format!("$.r = {expression}").replace('$', "ctx._source");
         assert_eq!(run_script(&text).unwrap()["r"], expected, "{text}");
     }
     for (text, expected_reason) in [
+        ("ctx._source.r = '' + ctx._source", "depends on the order"),
         ("def l = []; l.add(l); return '' + l", "contains itself"),
         ("def m = [:]; m.m = m; return '' + m", "contains itself"),
         (

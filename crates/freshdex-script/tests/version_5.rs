@@ -551,3 +551,33 @@ fn upgrade_refuses_changes_that_a_pending_value_or_a_later_iteration_observes() 
     let text = "for (v in $.l) { def parts = v.splitOnToken(','); $.r = parts[0] }";
     assert!(!needs_version_5(text));
 }
+
+#[test]
+fn order_of_the_source_and_of_an_upserted_object_is_kept_in_version_4() {
+    let text = "$.r = String.join('', $.keySet())";
+    assert_eq!(compute_result(text, V4), "mnlevcount");
+    let expected =
+        "{m={A=1, B=2, C=3}, n={C=3, B=2, A=1}, l=[3, 1, 2], e=[], v=[{price=15}, {}], count=5}";
+    assert_eq!(compute_result("$.r = '' + $", V4), expected);
+    let reason = compute_members(text, V5).unwrap_err();
+    assert!(reason.contains("depends on the order"), "{reason}");
+
+    let script =
+        Script::compile_text("ctx._source.r = String.join('', ctx._source.n.keySet())").unwrap();
+    let (arena, schema) = (Bump::new(), Schema::default());
+    let row = RowMetadata {
+        key: "key",
+        document_version: None,
+    };
+    for (semantics, expected) in [(V4, br#"{"r":"CBA"}"#), (V5, br#"{"r":"ABC"}"#)] {
+        let mut interpreter =
+            Interpreter::new(script.create_call("{}", 0), &schema, semantics, &arena);
+        assert_eq!(
+            interpreter
+                .run_on_source(row, SOURCE_JSON)
+                .unwrap()
+                .members_json,
+            expected
+        );
+    }
+}

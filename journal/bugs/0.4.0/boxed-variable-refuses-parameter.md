@@ -5,3 +5,5 @@
 - **Cause:** `emit_assignment_conversion` in `freshdex-script/src/compiler/mod.rs` checks every assignment to a boxed variable, and `Value::convert_to` then takes no other number. But Painless widens a `def` into a boxed type. It fails only if the value comes directly from a dynamic call site, such as `ctx._source.stock`, `params.map.key` or `params.count + 1`, or if its static type is another number. The fix was compared only with the first of those forms. The changelog's "As in Painless, it gets 400 ... if it assigns another type of number to a `Long`, `Float` or `Double`" is wrong too.
 - **Fix:** only a value that comes directly from `ctx._source` is checked. Every other assignment converts its number, as in 0.3.0, also where Painless refuses it, which the known issues list.
 - **Test:** `test_boxed_variables.py`.
+- **Second fix:** 66 expressions in declarations, assignments, arguments and results gave Painless's rule. A boxed type takes no other number from an operation on a `def`, from a lambda's caller, or, in an assignment, from a static type. `compiler/boxed_types.rs` checks those wherever the text proves the origin. No script of that comparison that OpenSearch runs gets 400. The two new tests failed before.
+- **Left open:** the compiler does not tell a `def` variable from an `Object`, an entry or an array, so `x + 1` and `x.get('n')` still widen. Painless also refuses `Double x = 1.0`. A search's script has no check, because nodes of 0.3.0 cannot decode it. `test_open_scripts.py` has the first case.

@@ -111,6 +111,7 @@ pub(super) fn create_edits(
         let call = script.create_call(SemanticsVersion::CURRENT, None);
         let mut interpreter = Interpreter::new(call, schema, SemanticsVersion::CURRENT, &arena);
         interpreter.allows_key_change = change.destination.is_some();
+        interpreter.has_hashed_source = true;
         interpreter
     });
     let mut edits = Vec::with_capacity(hits.len());

@@ -30,10 +30,12 @@ fn is_same_value(left_json: &str, right_json: &str) -> Result<bool> {
     if left_json == right_json {
         return Ok(true);
     }
-    let left = JsonValue::parse_text(left_json)?;
+    let mut left = JsonValue::parse_text(left_json)?;
+    let mut right = JsonValue::parse_text(right_json)?;
+    left.sort_keys();
+    right.sort_keys();
     // All halves of surrogate pairs are parsed as U+FFFD.
-    Ok(left == JsonValue::parse_text(right_json)?
-        && !left.to_string().contains(char::REPLACEMENT_CHARACTER))
+    Ok(left == right && !left.to_string().contains(char::REPLACEMENT_CHARACTER))
 }
 
 /// Returns the object `patch_json` without the values that the object `old_json` has at the same paths.

@@ -119,6 +119,18 @@ impl<'a> JsonValue<'a> {
         }
     }
 
+    /// Sorts the members of each object by their keys, so that `==` ignores their order.
+    pub fn sort_keys(&mut self) {
+        match self {
+            Self::Array(elements) => elements.iter_mut().for_each(Self::sort_keys),
+            Self::Object(members) => {
+                members.sort_by(|left, right| left.0.cmp(&right.0));
+                members.iter_mut().for_each(|member| member.1.sort_keys());
+            }
+            _ => {}
+        }
+    }
+
     /// Merges `patch` into this value: objects merge recursively, and any other value is replaced.
     pub fn merge_patch(&mut self, patch: Self) {
         match (self, patch) {

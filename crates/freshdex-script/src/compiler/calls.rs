@@ -25,7 +25,8 @@ impl<'a> Compiler<'a> {
                     parameters.len()
                 )));
             }
-            let body = self.capture_body(parameters, function.return_type, &function.body)?;
+            let body =
+                self.capture_body(parameters, function.return_type, &function.body, false)?;
             self.emit_instruction(Instruction::Function(body.len() as u32));
             self.script.code.extend(body);
         }
@@ -44,12 +45,16 @@ impl<'a> Compiler<'a> {
         parameters: &[Variable<'a>],
         return_type: Option<Type>,
         body: &[Statement<'a>],
+        is_lambda: bool,
     ) -> ScriptResult<Vec<u8>> {
         let outer_state = (self.locals.len(), self.return_type, self.is_in_loop);
         (self.return_type, self.is_in_loop) = (return_type.or(Some(Type::Def)), false);
         let code = self.capture_code(|compiler| {
             for &(name, declared) in parameters.iter().rev() {
                 let slot = compiler.declare_local(name, declared)?;
+                if is_lambda {
+                    compiler.emit_boxed_check(declared);
+                }
                 compiler.emit_instructions([
                     Instruction::Convert(declared),
                     Instruction::StoreLocal(slot),
@@ -93,8 +98,8 @@ impl<'a> Compiler<'a> {
         let Some(index) = self.find_function(name, arguments.len()) else {
             return self.compile_builtin(name, false, arguments);
         };
-        for argument in arguments {
-            self.compile_expression(argument, Declared)?;
+        for (argument, &(_, declared)) in arguments.iter().zip(&self.functions[index].parameters) {
+            self.compile_expression(argument, TargetType::from_declaration(declared))?;
         }
         self.emit_instruction(Instruction::CallFunction(index as u8));
         Ok(self.functions[index].return_type.unwrap_or(Type::Def))
@@ -150,7 +155,7 @@ impl<'a> Compiler<'a> {
                 Expression::Lambda(parameters, body) if parameters.len() <= 2 => {
                     let first_writable_slot =
                         std::mem::replace(&mut self.first_writable_slot, self.locals.len());
-                    let body = self.capture_body(parameters, Some(Type::Def), body)?;
+                    let body = self.capture_body(parameters, Some(Type::Def), body, true)?;
                     self.first_writable_slot = first_writable_slot;
                     let parameter_count = parameters.len() as u8;
                     self.emit_instruction(Instruction::Lambda(parameter_count, body.len() as u32));

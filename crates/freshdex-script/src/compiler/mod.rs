@@ -1,5 +1,6 @@
 //! Compiles a syntax tree into code.
 
+mod boxed_types;
 mod calls;
 mod loops;
 
@@ -41,9 +42,9 @@ pub enum ScriptKind {
 #[derive(Debug, Default)]
 pub struct Script {
     code: Vec<u8>,
-    /// Replaces `code` from semantics version 5, if the script assigns a variable of a boxed type.
+    /// Replaces `code` from semantics version 5, if the script checks a value for a boxed type.
     version_5_code: Option<Vec<u8>>,
-    assigns_boxed_variable: bool,
+    has_boxed_check: bool,
     /// The code of each declaration and expression statement, in all branches.
     pub(crate) statements: Vec<Vec<u8>>,
     /// The members of `ctx._source` that literals name.
@@ -62,7 +63,7 @@ pub struct Script {
 impl Script {
     pub fn compile_text(text: &str) -> Result<Self, ScriptError> {
         let mut script = Self::compile_kind(text, ScriptKind::Update, false)?;
-        if script.assigns_boxed_variable {
+        if script.has_boxed_check {
             script.version_5_code = Some(Self::compile_kind(text, ScriptKind::Update, true)?.code);
         }
         Ok(script)
@@ -146,7 +147,7 @@ impl Script {
 struct Compiler<'a> {
     script: Script,
     kind: ScriptKind,
-    /// Whether an assignment of a source's value to a variable of a boxed type fails for another number, instead of converting it.
+    /// Whether a boxed type refuses another number where Painless does, instead of converting it.
     checks_boxed_types: bool,
     functions: &'a [Function<'a>],
     /// `Some` within a function or a lambda.
@@ -210,18 +211,6 @@ impl<'a> Compiler<'a> {
         let mut code = Vec::new();
         encode_instruction(&mut code, unboxed_instruction);
         (self.script.code).extend(join_branches(Instruction::JumpIfNull, code, &[]));
-    }
-
-    /// Converts the result of `value`, which is on the stack, for a variable of type `declared`.
-    ///
-    /// Painless widens a number for a boxed type, unless a dynamic access such as one of the source has returned it.
-    fn emit_assignment_conversion(&mut self, declared: Type, value: Option<&Expression<'_>>) {
-        let is_boxed = declared > Type::Def && value.is_some_and(is_source_access);
-        self.script.assigns_boxed_variable |= is_boxed;
-        match is_boxed && self.checks_boxed_types {
-            true => encode_instruction(&mut self.script.code, Instruction::Convert(declared)),
-            false => self.emit_instruction(Instruction::Convert(declared)),
-        }
     }
 
     /// Returns the code that `compile` emits, instead of appending it.
@@ -291,7 +280,12 @@ impl<'a> Compiler<'a> {
                 self.script.has_unpredictable_keys = true;
                 self.compile_if(branches, otherwise, has_result)?;
             }
-            Statement::Return(value) => self.compile_return(value.as_ref(), Declared)?,
+            Statement::Return(value) => {
+                let target = self
+                    .return_type
+                    .map_or(Declared, TargetType::from_declaration);
+                self.compile_return(value.as_ref(), target)?
+            }
             Statement::Loop(statement) => self.compile_loop(statement)?,
             Statement::ForEach(variable, list, body) => {
                 self.compile_for_each(*variable, list, body)?
@@ -346,13 +340,13 @@ impl<'a> Compiler<'a> {
     ) -> ScriptResult<()> {
         match (value, declared) {
             (Some(value), _) => {
-                self.compile_expression(value, Declared)?;
+                self.compile_assigned_value(value, declared)?;
             }
             (None, Type::Boolean) => self.emit_instruction(Instruction::Boolean(false)),
             (None, _) if declared <= Type::Double => self.emit_instruction(Instruction::Int(0)),
             (None, _) => self.emit_instruction(Instruction::Null),
         }
-        self.emit_assignment_conversion(declared, value);
+        self.emit_instruction(Instruction::Convert(declared));
         let slot = self.declare_local(name, declared)?;
         self.emit_instruction(Instruction::StoreLocal(slot));
         Ok(())
@@ -402,6 +396,13 @@ impl<'a> Compiler<'a> {
         expression: &Expression<'a>,
         target: TargetType,
     ) -> ScriptResult<Type> {
+        if let TargetType::Boxed(declared) = target
+            && self.is_dynamic_operation(expression)
+        {
+            let static_type = self.compile_expression(expression, Declared)?;
+            self.emit_boxed_check(declared);
+            return Ok(static_type);
+        }
         self.script.has_unpredictable_keys |= expression.has_unpredictable_keys();
         self.nested_write_count += usize::from(expression.is_write());
         self.script.upgrade_hazards.record_expression(expression);
@@ -689,9 +690,11 @@ impl<'a> Compiler<'a> {
                 self.script.code.extend(format_null_string());
             }
         }
-        self.compile_new_value(assignment, Declared)?;
-        let value = assignment.operator.is_none().then_some(&assignment.value);
-        self.emit_assignment_conversion(declared, value);
+        match assignment.operator {
+            Some(_) => drop(self.compile_new_value(assignment, Declared)?),
+            None => self.compile_assigned_value(&assignment.value, declared)?,
+        }
+        self.emit_instruction(Instruction::Convert(declared));
         self.emit_instruction(Instruction::StoreLocal(slot));
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::Pop);
@@ -712,17 +715,6 @@ impl<'a> Compiler<'a> {
         self.emit_instruction(Instruction::Compound(operator));
         Ok(Type::Def)
     }
-}
-
-/// Returns whether `expression` reads a value below a member of `ctx`, without a call or `?.`.
-fn is_source_access(expression: &Expression<'_>) -> bool {
-    let Expression::Access(base, suffixes) = expression else {
-        return false;
-    };
-    matches!(**base, Expression::Variable("ctx"))
-        && suffixes.len() > 1
-        && (suffixes.iter())
-            .all(|suffix| matches!(suffix.selector, Selector::Key(_)) && !suffix.is_null_safe)
 }
 
 fn has_side_effect(expression: &Expression<'_>) -> bool {

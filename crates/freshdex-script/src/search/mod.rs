@@ -72,7 +72,10 @@ impl ScriptRunner {
                     code: &script.code,
                     params_json: &script.params_json,
                 };
-                Interpreter::new(call, &EMPTY_SCHEMA, SemanticsVersion::CURRENT, arena)
+                Interpreter {
+                    has_hashed_source: true,
+                    ..Interpreter::new(call, &EMPTY_SCHEMA, SemanticsVersion::CURRENT, arena)
+                }
             },
         ))
     }
