@@ -8,10 +8,10 @@ SCRIPT_QUERY = {"script": {"script": "doc.cost.value > doc.price.value"}}
 
 
 class GuardedScriptTest(SharedNodeTestCase):
-    def check_change(self, price_type: str, guard: Json) -> None:
+    def check_change(self, price_type: str, guard: Json, clause: Json = SCRIPT_QUERY) -> None:
         rows = [{"price": 0}, {"price": -1, "cost": 2}]
         self.create_index("shop", {"price": price_type, "cost": "double"}, rows)
-        body = {"query": {"bool": {"filter": [guard, SCRIPT_QUERY]}}}
+        body = {"query": {"bool": {"filter": [guard, clause]}}}
         self.assertEqual(self.require_success("POST", "/shop/_count", body)["count"], 1)
         response = self.node.send_request("POST", "/shop/_delete_by_query", body)
         check_promise((response.status, response.body.get("deleted")), (200, 1))
@@ -24,3 +24,13 @@ class GuardedScriptTest(SharedNodeTestCase):
 
     def test_range_below_zero_guards_a_script(self) -> None:
         self.check_change("double", {"range": {"price": {"lt": 0}}})
+
+    def check_function(self, function: Json) -> None:
+        clause = {"function_score": {"functions": [function], "min_score": 1}}
+        self.check_change("double", {"range": {"price": {"lt": 0}}}, clause)
+
+    def test_range_below_zero_guards_the_script_of_a_minimum_score(self) -> None:
+        self.check_function({"script_score": {"script": "doc.cost.value"}})
+
+    def test_range_below_zero_guards_the_value_factor_of_a_minimum_score(self) -> None:
+        self.check_function({"field_value_factor": {"field": "cost"}})

@@ -5,3 +5,4 @@
 - **Cause:** `create_uncertain_query` in `by_query/uncertain_rows.rs` widens the comparison to the rows with 0, and leaves the query's scripts in place. So they run on exactly the rows that the guard had excluded, and their failure ends the change.
 - **Fix:** the search for `-0.0` runs no script, and takes its result as unknown. Such a change therefore reads the field in all rows that its other clauses match, and gets 400 if one has `-0.0`.
 - **Test:** `test_guarded_change_scripts.py`.
+- **Second fix:** a reader of the code saw that the functions of a `function_score` under `min_score` still ran on those rows. The rule now covers everything that can fail: a `min_score` above a script or a `field_value_factor` has an unknown result. Both cases in that test failed before.

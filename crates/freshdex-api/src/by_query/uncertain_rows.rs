@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::query::function_score::{FieldFunction, ScoreMode};
+use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::query::scored_leaves::add_scored_leaves;
 use freshdex_core::query::{BoolQuery, FuzzyQuery, MultiPhraseQuery, Query};
 use freshdex_core::search::SearchRequest;
@@ -109,11 +110,7 @@ fn create_uncertain_query(query: &Query, bound_clause: ClauseBounds<'_>) -> Opti
     }
     let mut narrowest = query.clone();
     replace_clauses(&mut narrowest, false, bound_clause);
-    Some(Query::Bool(BoolQuery {
-        filter: vec![widest],
-        must_not: vec![narrowest],
-        ..BoolQuery::default()
-    }))
+    Some(create_difference(widest, narrowest))
 }
 
 /// Makes `query` an upper bound on its matches if `is_wider`, or else a lower one. Returns whether it has changed.
@@ -141,15 +138,58 @@ fn replace_clauses(query: &mut Query, is_wider: bool, bound_clause: ClauseBounds
         }
         // An uncertain clause can raise or lower the score.
         Query::MinScore { query: inner, .. } => {
-            let has_changed = replace_all(&mut std::iter::once(&mut **inner), is_wider);
-            if has_changed {
-                let inner = std::mem::replace(&mut **inner, Query::MatchNone);
-                *query = if is_wider { inner } else { Query::MatchNone };
-            }
-            has_changed
+            let Some(uncertain_scores) = create_uncertain_score_query(inner, bound_clause) else {
+                return false;
+            };
+            *query = if is_wider {
+                let mut widest = (**inner).clone();
+                replace_clauses(&mut widest, true, bound_clause);
+                let uncertain_rows = Query::Bool(BoolQuery {
+                    filter: vec![widest, uncertain_scores],
+                    ..BoolQuery::default()
+                });
+                create_union(vec![query.clone(), uncertain_rows])
+            } else {
+                create_difference(query.clone(), uncertain_scores)
+            };
+            true
         }
         _ => replace_all(&mut query.list_children_mut(), is_wider),
     }
+}
+
+/// Returns the query for the rows that are between the two forms of any clause of `query`, or `None` if no clause is uncertain.
+fn create_uncertain_score_query(query: &Query, bound_clause: ClauseBounds<'_>) -> Option<Query> {
+    let own_rows = bound_clause(query).map(|[narrower, wider]| create_difference(wider, narrower));
+    let child_rows = (query.list_children())
+        .filter_map(|child| create_uncertain_score_query(child, bound_clause));
+    let clauses = Vec::from_iter(own_rows.into_iter().chain(child_rows));
+    (!clauses.is_empty()).then(|| match query {
+        Query::Nested(nested) => Query::Nested(NestedQuery {
+            object_id: nested.object_id,
+            query: create_union(clauses).into(),
+            score_mode: ChildScoreMode::None,
+        }),
+        // Each row can displace another one.
+        Query::Knn { .. } => Query::MatchAll,
+        _ => create_union(clauses),
+    })
+}
+
+fn create_union(should: Vec<Query>) -> Query {
+    Query::Bool(BoolQuery {
+        should,
+        minimum_should_match: 1,
+        ..BoolQuery::default()
+    })
+}
+
+fn create_difference(included: Query, excluded: Query) -> Query {
+    Query::Bool(BoolQuery {
+        filter: vec![included],
+        must_not: vec![excluded],
+        ..BoolQuery::default()
+    })
 }
 
 /// OpenSearch orders `-0.0` below `0.0`, but the index has one value for both.
@@ -196,7 +236,7 @@ fn bound_zero_clause(clause: &Query) -> Option<[Query; 2]> {
     Some([narrower, wider].map(|form| form.unwrap_or_else(|| clause.clone())))
 }
 
-/// A script must not run on the rows of a wider form, which its guard excludes.
+/// A script or a function that can fail must not run on the rows of a wider form, which its guard excludes.
 fn bound_script_clause(clause: &Query) -> Option<[Query; 2]> {
     match clause {
         Query::Script(_) => Some([Query::MatchNone, Query::MatchAll]),
@@ -204,8 +244,33 @@ fn bound_script_clause(clause: &Query) -> Option<[Query; 2]> {
             filter: query.clone(),
             score: 1.0,
         })),
+        Query::MinScore { query, .. } if query.contains_clause(may_fail) => {
+            Some(bound_unknown_score(query))
+        }
         _ => None,
     }
+}
+
+fn may_fail(clause: &Query) -> bool {
+    match clause {
+        Query::Script(_) | Query::ScriptScore { .. } => true,
+        Query::FunctionScore(query) => query.functions.iter().any(|function| {
+            matches!(
+                function.field_function,
+                Some((_, FieldFunction::Script(_) | FieldFunction::ValueFactor(_)))
+            )
+        }),
+        _ => false,
+    }
+}
+
+/// Returns the forms of a `min_score` above `query`, which compute no score.
+fn bound_unknown_score(query: &Query) -> [Query; 2] {
+    let wider = Query::ConstantScore {
+        filter: query.clone().into(),
+        score: 1.0,
+    };
+    [Query::MatchNone, wider]
 }
 
 /// A shard chooses the expansions among its own terms, and scores by its own statistics.
@@ -213,11 +278,7 @@ fn bound_shard_clause(clause: &Query) -> Option<[Query; 2]> {
     const UNLIMITED: u32 = MultiPhraseQuery::ALL_COMPLETIONS;
     let wider = match clause {
         Query::MinScore { query, .. } if uses_statistics(query) => {
-            let wider = Query::ConstantScore {
-                filter: query.clone(),
-                score: 1.0,
-            };
-            return Some([Query::MatchNone, wider]);
+            return Some(bound_unknown_score(query));
         }
         Query::Fuzzy(query) => Query::Fuzzy(FuzzyQuery {
             max_expansions: UNLIMITED,

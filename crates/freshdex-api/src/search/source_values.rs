@@ -26,30 +26,42 @@ pub(crate) fn create_input_filter(schema: &Schema, field_id: FieldId) -> SourceF
     }
 }
 
-/// Returns the first of `hits` whose source has a scalar that satisfies `predicate`. A `null` stands for the
-/// `null_value` of `field_id`.
+/// Returns the first of `hits` whose source has a scalar that satisfies `predicate`.
 pub(crate) fn find_hit_with_value<'h>(
     schema: &Schema,
     field_id: FieldId,
     hits: &'h [Hit],
     predicate: impl Fn(&JsonValue<'_>) -> bool,
 ) -> Result<Option<&'h Hit>> {
-    let null_value = schema.get_field(field_id).null_value.as_deref();
-    let null_value = null_value.map(JsonValue::parse_text).transpose()?;
     for hit in hits {
-        let source = JsonValue::parse_text(decode_text(&hit.document.source_json)?)?;
-        let mut values = vec![&source];
-        while let Some(value) = values.pop() {
-            match value {
-                JsonValue::Array(elements) => values.extend(elements),
-                JsonValue::Object(members) => values.extend(members.iter().map(|member| &member.1)),
-                JsonValue::Null if null_value.as_ref().is_some_and(&predicate) => {
-                    return Ok(Some(hit));
-                }
-                _ if predicate(value) => return Ok(Some(hit)),
-                _ => {}
-            }
+        if list_source_values(schema, field_id, hit)?
+            .iter()
+            .any(&predicate)
+        {
+            return Ok(Some(hit));
         }
     }
     Ok(None)
+}
+
+/// Returns the scalars in the source of `hit`. A `null` stands for the `null_value` of `field_id`.
+pub(crate) fn list_source_values<'a>(
+    schema: &'a Schema,
+    field_id: FieldId,
+    hit: &'a Hit,
+) -> Result<Vec<JsonValue<'a>>> {
+    let null_value = schema.get_field(field_id).null_value.as_deref();
+    let mut values = vec![JsonValue::parse_text(decode_text(
+        &hit.document.source_json,
+    )?)?];
+    let mut scalars = Vec::new();
+    while let Some(value) = values.pop() {
+        match value {
+            JsonValue::Array(elements) => values.extend(elements),
+            JsonValue::Object(members) => values.extend(members.into_iter().map(|member| member.1)),
+            JsonValue::Null => scalars.extend(null_value.map(JsonValue::parse_text).transpose()?),
+            _ => scalars.push(value),
+        }
+    }
+    Ok(scalars)
 }

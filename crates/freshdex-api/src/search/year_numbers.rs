@@ -3,18 +3,19 @@
 //! A row that was indexed before semantics version 5 has such a number as milliseconds, and only its source tells it
 //! from a real time in the first 10 seconds of 1970. Its shard indexes it again once the cluster has that version.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use freshdex_core::date::{DateFormat, Rounding};
 use freshdex_core::json::JsonValue;
-use freshdex_core::query::Query;
 use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
+use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::{Field, FieldKind, Schema};
-use freshdex_core::search::{SearchRequest, SearchResponse, SortKey, SortTarget};
-use freshdex_core::value::{Scalar, YEAR_NUMBERS};
+use freshdex_core::search::{Hit, SearchRequest, SearchResponse, SortKey, SortTarget};
+use freshdex_core::value::{FieldValue, Scalar, YEAR_NUMBERS, coerce_scalar};
 use freshdex_core::{FieldId, Result};
 
-use super::source_values::{create_input_filter, find_hit_with_value};
+use super::source_values::{create_input_filter, list_source_values};
 
 const PAGE_ROW_COUNT: u32 = 1000;
 
@@ -49,7 +50,6 @@ pub(crate) async fn find_unrepaired_row<F: Future<Output = Result<SearchResponse
     field_id: FieldId,
     execute_search: impl Fn(SearchRequest) -> F,
 ) -> Result<Option<String>> {
-    let field = schema.get_field(field_id);
     let mut request = SearchRequest {
         sort: vec![SortKey {
             target: SortTarget::Key,
@@ -65,17 +65,68 @@ pub(crate) async fn find_unrepaired_row<F: Future<Output = Result<SearchResponse
     };
     loop {
         let mut hits = execute_search(request.clone()).await?.hits;
-        let is_year = |value: &JsonValue<'_>| {
-            convert_year_number(field, field.get_date_format(), value).is_some()
-        };
-        if let Some(hit) = find_hit_with_value(schema, field_id, &hits, is_year)? {
-            return Ok(Some(hit.document.key.clone()));
+        if let Some(query) = create_unrepaired_row_query(schema, field_id, &hits)? {
+            let mut request = SearchRequest::new(query, 1);
+            request.source_filter.is_disabled = true;
+            if let Some(hit) = execute_search(request).await?.hits.pop() {
+                return Ok(Some(hit.document.key));
+            }
         }
         if hits.len() < PAGE_ROW_COUNT as usize {
             return Ok(None);
         }
         request.search_after = hits.pop().map(|hit| hit.sort_values);
     }
+}
+
+/// Returns the query for those of `hits` in which `field_id` has indexed a year of the source as milliseconds, or `None`
+/// if no source has a year.
+fn create_unrepaired_row_query(
+    schema: &Schema,
+    field_id: FieldId,
+    hits: &[Hit],
+) -> Result<Option<Query>> {
+    let field = schema.get_field(field_id);
+    let parse_millis = |value: &JsonValue<'_>| match coerce_scalar(field, value) {
+        Ok(Some(FieldValue::Integer(millis))) => Some(millis),
+        _ => None,
+    };
+    // By the year, and by its instant if the source also has a time of as many milliseconds as the year.
+    let mut keys_by_year = BTreeMap::<_, Vec<String>>::new();
+    for hit in hits {
+        let values = list_source_values(schema, field_id, hit)?;
+        let instants = BTreeSet::from_iter(values.iter().filter_map(parse_millis));
+        for value in &values {
+            if let Some(JsonValue::String(text)) =
+                convert_year_number(field, field.get_date_format(), value)
+                && let Ok(year) = text.parse::<i64>()
+            {
+                let instant = parse_millis(value).filter(|_| instants.contains(&year));
+                let keys = keys_by_year.entry((year, instant)).or_default();
+                if keys.last() != Some(&hit.document.key) {
+                    keys.push(hit.document.key.clone());
+                }
+            }
+        }
+    }
+    let match_millis = |millis| {
+        let values = vec![Scalar::Integer(millis)];
+        wrap_in_nested_query(schema, field_id, Query::Terms { field_id, values })
+    };
+    let should = Vec::from_iter(keys_by_year.into_iter().map(|((year, instant), keys)| {
+        Query::Bool(BoolQuery {
+            filter: vec![Query::Ids(keys), match_millis(year)],
+            must_not: Vec::from_iter(instant.map(match_millis)),
+            ..BoolQuery::default()
+        })
+    }));
+    Ok((!should.is_empty()).then(|| {
+        Query::Bool(BoolQuery {
+            should,
+            minimum_should_match: 1,
+            ..BoolQuery::default()
+        })
+    }))
 }
 
 /// Returns the query for the rows in which `field_id` may have a year that was indexed as milliseconds.
@@ -88,6 +139,11 @@ fn create_ambiguous_year_query(schema: &Schema, field_id: FieldId) -> Query {
         lower,
         upper,
     };
+    wrap_in_nested_query(schema, field_id, query)
+}
+
+/// Returns the query for the rows that match `query` on `field_id` themselves, or with a child.
+fn wrap_in_nested_query(schema: &Schema, field_id: FieldId, query: Query) -> Query {
     match schema.find_nested_parent(&schema.get_field(field_id).name) {
         Some(object_id) => Query::Nested(NestedQuery {
             object_id,
