@@ -288,7 +288,17 @@ fn compound_and_vector_queries_apply_opensearch_defaults() {
         ),
         (
             json!({"script_score": {"query": all, "script": script}}),
-            Query::from_vector_script(field_id, vec![0.0; 2], VectorSpace::L2, *filter),
+            Query::Bool(BoolQuery {
+                filter: vec![Query::MatchAll],
+                should: vec![Query::ExactVector {
+                    field_id,
+                    vector: vec![0.0; 2],
+                    space: VectorSpace::L2,
+                    filter,
+                }],
+                minimum_should_match: 0,
+                ..BoolQuery::default()
+            }),
         ),
     ]);
 }
