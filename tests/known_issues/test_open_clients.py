@@ -16,24 +16,6 @@ class ClientRequestTest(SharedNodeTestCase):
             self.require_success("PUT", f"/{name}/_alias/pages")
         check_promise(self.node.send_request("POST", "/pages/_search?scroll=2m", {}).status, 200)
 
-    @expect_failure
-    def test_negative_fraction_of_a_millisecond_is_rounded_down(self) -> None:
-        self.create_index("shop", {"time": "date"}, [{"time": -86400001.5}])
-        check_promise(
-            self.require_success("POST", "/shop/_search", {"sort": "time"})["hits"]["hits"][0]["sort"], [-86400002]
-        )
-
-    @expect_failure
-    def test_lenient_date_format_accepts_single_digits(self) -> None:
-        self.create_index("shop", {"time": {"type": "date", "format": "date_optional_time"}})
-        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"time": "2024-2-9"}).status, 201)
-
-    @expect_failure
-    def test_index_setting_ignores_an_object_in_a_keyword(self) -> None:
-        mappings = {"properties": {"brand": {"type": "keyword"}}}
-        self.require_success("PUT", "/shop", {"settings": {"mapping.ignore_malformed": True}, "mappings": mappings})
-        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"brand": {"name": "acme"}}).status, 201)
-
 
 class EndedTaskTest(ClusterTest):
     @expect_failure

@@ -606,9 +606,9 @@ fn coerce_date_number<'a>(
             && let Ok(integer) = text.parse()
             && may_read_as_year(field, SourceValue::Integer(integer), semantics) =>
         {
-            field.get_date_format().parse_text(text, Rounding::Down)
+            (field.get_date_format()).parse_versioned_text(text, Rounding::Down, semantics)
         }
-        _ => field.get_date_format().parse_number(text, Rounding::Down),
+        _ => (field.get_date_format()).parse_versioned_number(text, Rounding::Down, semantics),
     };
     millis
         .map(FieldValue::Integer)
@@ -712,7 +712,10 @@ fn parse_number<'a>(
         _ if text.is_empty() && field.kind != FieldKind::Date => return Ok(None),
         _ if semantics == SemanticsVersion::V1 => parse_number_v1(field.kind, text),
         FieldKind::Date => {
-            (field.get_date_format().parse_text(text, Rounding::Down)).map(FieldValue::Integer)
+            (field
+                .get_date_format()
+                .parse_versioned_text(text, Rounding::Down, semantics))
+            .map(FieldValue::Integer)
         }
         FieldKind::Integer | FieldKind::Long => Decimal::parse_text(text)
             .and_then(|number| create_integer(field.kind, number.truncate_to_i64()?)),

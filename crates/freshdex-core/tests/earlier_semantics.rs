@@ -99,3 +99,25 @@ fn number_of_four_digits_is_a_year_only_from_version_5() {
         );
     }
 }
+
+#[test]
+fn dates_have_single_digits_and_round_down_only_from_version_5() {
+    let body = br#"{"mappings":{"properties":{"day":{"type":"date","format":"date_optional_time||epoch_millis"}}}}"#;
+    let schema = parse_index_definition("shop", body).unwrap().schema;
+    for (value, expected) in [
+        (SourceValue::String("1970-1-2"), [None, Some(86_400_000)]),
+        (SourceValue::String("-1.5"), [Some(-1), Some(-2)]),
+        (SourceValue::Json("-1.5"), [Some(-1), Some(-2)]),
+    ] {
+        let actual = [V4, V5].map(|semantics| {
+            let mut millis = None;
+            let result =
+                extract_field_values(&schema, 0, value, semantics, |_, day| millis = Some(day));
+            result.ok().and(millis)
+        });
+        assert_eq!(
+            actual,
+            expected.map(|millis| millis.map(FieldValue::Integer))
+        );
+    }
+}

@@ -10,6 +10,9 @@
   | `\A` in a case-insensitive `wildcard` matched `a` | The escape was removed first | An escaped letter keeps its case | `query_string_cases.py` |
   | A local time in the repeated hour of Europe/London gave an earlier bucket edge | OpenSearch parses it as UTC, and keeps that offset if the zone has it | The same rule | The same |
   | `bucket_sort` with `insert_zeros` sorted the first bucket of a `derivative` as 0 | An absent result counted as a gap | It sorts last | The same |
+  | `-1.5` in a `date` was -1 ms, and -2 ms in OpenSearch | The fraction was truncated | Queries and, from semantics version 5, rows round down. The repair of years also indexes such rows again, for which it reads each row with a time up to 1970 once. `epoch_second` is unchanged: OpenSearch adds its fraction to the negative seconds | `test_date_spellings.py`, `year_repair.rs` |
+  | `date_optional_time` refused `2024-2-9`, and `date` refused `2024-02` | Only the strict forms were parsed | From semantics version 5, each named format without `strict_` takes single digits, and `date` a month or a year. A year still has four digits | `test_date_spellings.py`, `earlier_semantics.rs` |
+  | `index.mapping.ignore_malformed` did not cover text, keywords and booleans | Those fields did not store the option | From cluster version 5, each new one stores it. An earlier field keeps refusing: the option has no schema version, so adding it would change a replay (`test_open_malformed_old_fields.py`). Reading the setting in apply was rejected, because it can change | `test_malformed_objects.py` |
 
 - **Open:** each has an expected failure in `test_open_clients.py`. None had an attempt at a fix.
 
@@ -17,8 +20,5 @@
   |---|---|---|
   | Rows change after a task's 404 and a later count | The 404 rests on the absence of the task's node, while the shards still commit its prepared batches. A resumed node can also send one before it learns of its removal | A fence: shards refuse the prepares of a removed gateway, and the 404 waits for their earlier batches. The task's id names no index, so that wait would cover all shards, also red ones. It is a change of the protocol |
   | Wagtail's searches without a slice get 400 or 404 during `ATOMIC_REBUILD` | They scroll. The alias briefly has both indexes, and a scroll needs one. Deleting the old index then ends its scrolls | Scrolls over several indexes. OpenSearch answers with duplicates or too few rows in that interval |
-  | `-1.5` in a `date` is -1 ms, and -2 ms in OpenSearch | The fraction is truncated | Documents and queries share the conversion, so stored rows would need a repair pass, or else a query for their own value would miss them |
-  | `date_optional_time` refuses `2024-2-9`, and `date` refuses `2024-02` | Only the strict forms are parsed | A semantics version in the date parser, because the results of scripts pass through it |
-  | `index.mapping.ignore_malformed` does not cover text, keywords and booleans | Those fields do not store the option | The option in their stored schema. The setting itself can change on an open index, so apply must not read it |
 
 - **Not bugs:** OpenSearch's answer is the faulty one. It omits `normalized_value` under a descending order, although the change per unit is defined. Its `numeric_detection` takes `5f` and `NaN` for numbers because Java parses them. It matches nothing for `wi-fi` once a `length` filter has broken the token graph. With a `filter`, its `nested` sort does not restrict the documents to the `path`; that was not reproduced with a field of the root or an included child.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::pattern::{ISO_PATTERN, Pattern};
 use super::{NamedTimeZone, Rounding, parse_date};
 use crate::number::Decimal;
+use crate::operation::SemanticsVersion;
 use crate::{Error, Result};
 
 const MAX_FORMAT_BYTES: usize = 1024;
@@ -27,6 +28,8 @@ enum Alternative {
         exponent: u32,
     },
     Pattern(Pattern),
+    /// The inner alternative, also with single digits. It matches nothing before semantics version 5.
+    Unpadded(Box<Self>),
 }
 
 /// The stored form of a [`DateFormat`].
@@ -73,7 +76,7 @@ impl TryFrom<Specification> for DateFormat {
                     Alternative::DefaultForms => Some(true),
                     Alternative::Epoch { exponent } => Some(*exponent == 0),
                     Alternative::Pattern(pattern) => pattern.has_only_digits().then_some(false),
-                    Alternative::Iso => None,
+                    Alternative::Iso | Alternative::Unpadded(_) => None,
                 });
         Ok(Self {
             specification,
@@ -93,7 +96,7 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
             ))
         })
     };
-    alternatives.push(match name.strip_prefix("strict_").unwrap_or(name) {
+    let alternative = match name.strip_prefix("strict_").unwrap_or(name) {
         "date_optional_time" | "date_optional_time_nanos" => Alternative::Iso,
         DateFormat::DEFAULT_FORMS_NAME => Alternative::DefaultForms,
         "epoch_millis" => Alternative::Epoch { exponent: 0 },
@@ -111,18 +114,69 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
         "date_time_no_millis" => compile_pattern("yyyy-MM-dd'T'HH:mm:ssXXX")?,
         "date_time" => compile_pattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX")?,
         _ => compile_pattern(name)?,
-    });
+    };
+    alternatives.push(alternative.clone());
     match name {
-        "date" => add_alternatives("yyyy-M-d", alternatives),
-        "strict_date_time" => add_alternatives("date_time_no_millis", alternatives),
-        _ => Ok(()),
+        "date" => {
+            add_alternatives("yyyy-M-d", alternatives)?;
+            for text in ["yyyy-MM", "yyyy"] {
+                alternatives.push(Alternative::Unpadded(compile_pattern(text)?.into()));
+            }
+        }
+        "strict_date_time" => add_alternatives("date_time_no_millis", alternatives)?,
+        "date_optional_time"
+        | "date_optional_time_nanos"
+        | "date_time"
+        | "date_time_no_millis"
+        | "date_hour_minute_second"
+        | "year_month_day"
+        | "year_month"
+        | "hour_minute"
+        | "hour_minute_second" => alternatives.push(Alternative::Unpadded(alternative.into())),
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Returns `text` with a zero before each single digit that precedes its fraction and its offset.
+fn pad_single_digits(text: &str) -> String {
+    let time_offset = text.find('T').unwrap_or(text.len());
+    let end = text[time_offset..].find(['.', ',', '+', '-']);
+    let (parts, remainder) = text.split_at(end.map_or(text.len(), |end| time_offset + end));
+    let mut padded = String::new();
+    for part in parts.split_inclusive(|character: char| !character.is_ascii_digit()) {
+        padded.extend((part.bytes().filter(u8::is_ascii_digit).count() == 1).then_some('0'));
+        padded.push_str(part);
+    }
+    padded + remainder
+}
+
+/// From semantics version 5, a negative fraction of a millisecond is rounded down, and not toward zero.
+fn round_millis(millis: Decimal, semantics: SemanticsVersion) -> Option<i64> {
+    let truncated = millis.truncate_to_i64()?;
+    match semantics >= SemanticsVersion::V5 {
+        true => Some(millis.floor.try_into().unwrap_or(truncated)),
+        false => Some(truncated),
     }
 }
 
 impl Alternative {
-    fn parse_text(&self, text: &str, rounding: Rounding) -> Option<i64> {
+    fn parse_text(
+        &self,
+        text: &str,
+        rounding: Rounding,
+        semantics: SemanticsVersion,
+    ) -> Option<i64> {
         match self {
-            Self::DefaultForms => parse_date(text, rounding),
+            Self::DefaultForms => {
+                let millis = parse_date(text, rounding)?;
+                match text.starts_with('-') && semantics >= SemanticsVersion::V5 {
+                    true => Self::Epoch { exponent: 0 }
+                        .parse_text(text, rounding, semantics)
+                        .or(Some(millis)),
+                    false => Some(millis),
+                }
+            }
             Self::Iso => match text.as_bytes() {
                 [b'0'..=b'9', _, _, _] | [b'0'..=b'9', _, _, _, b'-', ..]
                     if !text.contains(' ') =>
@@ -132,7 +186,12 @@ impl Alternative {
                 _ => None,
             },
             Self::Epoch { exponent } => {
-                let first_millis = Decimal::parse_scaled(text, *exponent)?.truncate_to_i64()?;
+                let millis = Decimal::parse_scaled(text, *exponent)?;
+                // OpenSearch rounds only `epoch_millis` down.
+                let first_millis = match exponent {
+                    0 => round_millis(millis, semantics)?,
+                    _ => millis.truncate_to_i64()?,
+                };
                 let covers_unit = rounding == Rounding::Up && !text.contains('.');
                 first_millis.checked_add(if covers_unit {
                     10_i64.pow(*exponent) - 1
@@ -141,6 +200,22 @@ impl Alternative {
                 })
             }
             Self::Pattern(pattern) => pattern.parse_text(text, rounding),
+            Self::Unpadded(_) if semantics < SemanticsVersion::V5 => None,
+            Self::Unpadded(inner) => {
+                inner.parse_text(&pad_single_digits(text), rounding, semantics)
+            }
+        }
+    }
+
+    /// See [`DateFormat::has_offset`]. `text` matches this alternative.
+    fn has_offset(&self, text: &str) -> bool {
+        match self {
+            Self::Pattern(pattern) => pattern.has_offset(),
+            Self::DefaultForms | Self::Iso => text
+                .split_once(['T', 't', ' '])
+                .is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-'])),
+            Self::Epoch { .. } => false,
+            Self::Unpadded(inner) => inner.has_offset(text),
         }
     }
 
@@ -155,6 +230,7 @@ impl Alternative {
                 text.trim_end_matches('0').trim_end_matches('.').to_owned()
             }
             Self::Pattern(pattern) => pattern.format_millis(millis, offset_millis),
+            Self::Unpadded(inner) => inner.format_millis(millis, offset_millis),
         }
     }
 }
@@ -211,31 +287,48 @@ impl DateFormat {
 
     /// Parses the text of a JSON string.
     pub fn parse_text(&self, text: &str, rounding: Rounding) -> Option<i64> {
+        self.parse_versioned_text(text, rounding, SemanticsVersion::CURRENT)
+    }
+
+    /// Like [`Self::parse_text`], for a logged operation.
+    pub fn parse_versioned_text(
+        &self,
+        text: &str,
+        rounding: Rounding,
+        semantics: SemanticsVersion,
+    ) -> Option<i64> {
         let text = text.trim_ascii();
-        (self.alternatives.iter()).find_map(|alternative| alternative.parse_text(text, rounding))
+        (self.alternatives.iter())
+            .find_map(|alternative| alternative.parse_text(text, rounding, semantics))
     }
 
     /// Returns whether the date `text` has its own offset from UTC, which overrides the `time_zone` of a request.
     /// As in OpenSearch, an epoch time has none.
     pub fn has_offset(&self, text: &str) -> bool {
         let text = text.trim_ascii();
-        let is_match =
-            |alternative: &&Alternative| alternative.parse_text(text, Rounding::Down).is_some();
-        match self.alternatives.iter().find(is_match) {
-            Some(Alternative::Pattern(pattern)) => pattern.has_offset(),
-            Some(Alternative::DefaultForms | Alternative::Iso) => text
-                .split_once(['T', 't', ' '])
-                .is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-'])),
-            Some(Alternative::Epoch { .. }) | None => false,
-        }
+        let is_match = |alternative: &&Alternative| {
+            (alternative.parse_text(text, Rounding::Down, SemanticsVersion::CURRENT)).is_some()
+        };
+        (self.alternatives.iter().find(is_match))
+            .is_some_and(|alternative| alternative.has_offset(text))
     }
 
     /// Parses the text of a JSON number.
     pub fn parse_number(&self, text: &str, rounding: Rounding) -> Option<i64> {
+        self.parse_versioned_number(text, rounding, SemanticsVersion::CURRENT)
+    }
+
+    /// Like [`Self::parse_number`], for a logged operation.
+    pub fn parse_versioned_number(
+        &self,
+        text: &str,
+        rounding: Rounding,
+        semantics: SemanticsVersion,
+    ) -> Option<i64> {
         if self.reads_numbers_as_millis {
-            Decimal::parse_text(text)?.truncate_to_i64()
+            round_millis(Decimal::parse_text(text)?, semantics)
         } else {
-            self.parse_text(text, rounding)
+            self.parse_versioned_text(text, rounding, semantics)
         }
     }
 
@@ -316,6 +409,70 @@ mod tests {
         ] {
             let actual = parse_with_format(format, text, Rounding::Down);
             assert_eq!(actual.as_deref(), Some(expected), "{text} as {format}");
+        }
+    }
+
+    /// The expected values of version 5 are those of OpenSearch 3.5.
+    #[test]
+    fn version_5_reads_single_digits_and_rounds_negative_fractions_down() {
+        for (format, text, expected_v4, expected_v5) in [
+            (
+                "date_optional_time",
+                "2024-2-9",
+                None,
+                Some(1_707_436_800_000),
+            ),
+            (
+                "date_optional_time",
+                "2024-2",
+                None,
+                Some(1_706_745_600_000),
+            ),
+            (
+                "date_optional_time",
+                "2024-2-9T1:2:3.5Z",
+                None,
+                Some(1_707_440_523_500),
+            ),
+            (
+                "date_optional_time",
+                "2024-2-9T1:2+01",
+                None,
+                Some(1_707_436_920_000),
+            ),
+            ("date_optional_time", "2024-2-9T1:2:3+1:00", None, None),
+            ("date_optional_time", "2024-2-30", None, None),
+            ("strict_date_optional_time", "2024-2-9", None, None),
+            ("date", "2024-02", None, Some(1_706_745_600_000)),
+            (
+                "date||epoch_millis",
+                "2024",
+                Some(2024),
+                Some(1_704_067_200_000),
+            ),
+            ("strict_date", "2024-02", None, None),
+            (
+                "date_time_no_millis",
+                "2024-2-9T1:2:3Z",
+                None,
+                Some(1_707_440_523_000),
+            ),
+            ("hour_minute", "1:2", None, Some(3_720_000)),
+            (DEFAULT_TEXT, "-1.5", Some(-1), Some(-2)),
+            (DEFAULT_TEXT, "-0.0005", Some(0), Some(-1)),
+            (
+                DEFAULT_TEXT,
+                "86400001.5",
+                Some(86_400_001),
+                Some(86_400_001),
+            ),
+            ("epoch_millis", "-1.5", Some(-1), Some(-2)),
+            ("epoch_millis", "-3", Some(-3), Some(-3)),
+        ] {
+            let compiled = DateFormat::compile_text(format).unwrap();
+            let actual = [SemanticsVersion::V4, SemanticsVersion::V5]
+                .map(|semantics| compiled.parse_versioned_text(text, Rounding::Down, semantics));
+            assert_eq!(actual, [expected_v4, expected_v5], "{text} as {format}");
         }
     }
 

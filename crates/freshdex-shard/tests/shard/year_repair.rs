@@ -13,7 +13,9 @@ use crate::schema_growth::{apply_with, create_versions, list_values};
 
 const CHILD_PATCH: &str =
     "for (v in ctx._source.variants) { if (v.sku == params.sku) { v.day = params.value } }";
-const KEYS: [&str; 6] = ["plain", "list", "null", "large", "nested", "instant"];
+const KEYS: [&str; 7] = [
+    "plain", "list", "null", "large", "nested", "negative", "instant",
+];
 const YEAR_2020_MILLIS: i64 = 1_577_836_800_000;
 
 fn write_rows(shard: &mut TestShard, semantics: SemanticsVersion) {
@@ -34,6 +36,11 @@ fn write_rows(shard: &mut TestShard, semantics: SemanticsVersion) {
         ),
         Write::new(Index, "nested", json!({"variants": variants})),
         create_script_write("nested", CHILD_PATCH, json!({"sku": "c", "value": 2005})),
+        Write::new(
+            Index,
+            "negative",
+            json!({"day": [-1.5, "1960-01-01"], "millis": "-0.5", "variants": [{"sku": "a", "day": -2.5}]}),
+        ),
         Write::new(
             Index,
             "instant",
