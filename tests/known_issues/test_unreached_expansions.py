@@ -25,7 +25,8 @@ class WeightedFilterTest(SharedNodeTestCase):
         rows = [{"title": f"red sh{letter}", "parts": [{"title": f"red sh{letter}"}]} for letter in "abcdef"]
         parts = {"type": "nested", "properties": {"title": {"type": "text"}}}
         self.create_index("shop", {"title": "text", "parts": parts}, [*rows, {"title": "hat"}], shard_count=2)
-        for max_expansions, expected_totals in [(1, [None, None]), (6, [6, 1])]:
+        cases: dict[int, list[int | None]] = {1: [None, None], 6: [6, 1]}
+        for max_expansions, expected_totals in cases.items():
             options = {"query": "red sh", "max_expansions": max_expansions}
             nested = {"nested": {"path": "parts", "query": {"match_phrase_prefix": {"parts.title": options}}}}
             for clause in [{"match_phrase_prefix": {"title": options}}, nested]:
