@@ -19,7 +19,7 @@ use crate::response::{Response, create_json_response};
 use crate::route::Endpoint;
 use crate::search::{Search, SearchScope};
 use crate::state::{
-    Call, ContextId, call_all_processes, call_process, check_year_numbers,
+    Api, Call, ContextId, call_all_processes, call_process, check_year_numbers,
     create_missing_task_error, resolve_search,
 };
 
@@ -147,7 +147,8 @@ async fn start_task(
             format!("update-by-query [{index_name}]"),
         ),
     };
-    let id = ContextId::generate_id(api.service.get_process_id());
+    let written_id = change.get_written_index().get_original_id();
+    let id = ContextId::generate_task_id(api.service.get_process_id(), written_id);
     let progress = change.create_progress(scroll.get_match_count());
     let task = api.contexts.tasks.add_task(
         id,
@@ -196,6 +197,16 @@ fn parse_task_id(text: &str) -> Result<ContextId, ApiError> {
     })
 }
 
+/// Waits until the task `id`, whose node has left the cluster, changes no more rows.
+async fn wait_for_last_batches(api: &Api, id: ContextId) -> Result<(), ApiError> {
+    for index in api.service.list_indexes().await? {
+        if id.may_write_index(index.get_original_id()) {
+            api.service.wait_for_removed_gateways(&index).await?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn get_task(request: &Request<'_>) -> Result<Response, ApiError> {
     let text = request.route.key.as_deref().unwrap_or_default();
     let timeout = parse_duration(
@@ -211,7 +222,12 @@ pub async fn get_task(request: &Request<'_>) -> Result<Response, ApiError> {
     }
     let id = parse_task_id(text)?;
     match call_process(request.api, id.process_id, Call::GetTask { id, timeout }).await {
-        Err(error) if error.status == StatusCode::NOT_FOUND => Err(create_missing_task_error(text)),
+        Err(error) if error.status == StatusCode::NOT_FOUND => {
+            if id.process_id != request.api.service.get_process_id() {
+                wait_for_last_batches(request.api, id).await?;
+            }
+            Err(create_missing_task_error(text))
+        }
         result => result,
     }
 }
@@ -244,6 +260,10 @@ pub async fn list_tasks(request: &mut Request<'_>) -> Result<Response, ApiError>
     let tasks = call_all_processes(request.api, id, call).await?;
     let mut body = json!({"nodes": {}});
     if let Some(id) = id.filter(|_| tasks.is_empty()) {
+        let members = request.api.service.fetch_members().await?;
+        if !members.absence_revisions.contains_key(&id.process_id) {
+            wait_for_last_batches(request.api, id).await?;
+        }
         let cause = create_missing_task_error(&id.to_string()).describe_cause();
         body["node_failures"] = json!([{"type": "failed_node_exception", "reason": cause["reason"], "caused_by": cause}]);
     }

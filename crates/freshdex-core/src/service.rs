@@ -289,6 +289,12 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// Waits until each batch for `index` is visible or will never apply, if its gateway has sent it before a removal
+    /// from the cluster that [`Self::fetch_members`] has shown. Below cluster version 5, it returns at once.
+    async fn wait_for_removed_gateways(&self, _index: &Index) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the members at some moment during the call.
     async fn fetch_members(&self) -> Result<MemberList> {
         Ok(MemberList {

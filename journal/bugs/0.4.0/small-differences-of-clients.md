@@ -14,11 +14,6 @@
   | `date_optional_time` refused `2024-2-9`, and `date` refused `2024-02` | Only the strict forms were parsed | From semantics version 5, each named format without `strict_` takes single digits, and `date` a month or a year. A year still has four digits | `test_date_spellings.py`, `earlier_semantics.rs` |
   | `index.mapping.ignore_malformed` did not cover text, keywords and booleans | Those fields did not store the option | From cluster version 5, each new one stores it. An earlier field keeps refusing: the option has no schema version, so adding it would change a replay (`test_open_malformed_old_fields.py`). Reading the setting in apply was rejected, because it can change | `test_malformed_objects.py` |
 
-- **Open:** each has an expected failure in `test_open_clients.py`. None had an attempt at a fix.
-
-  | Symptom | Cause | What a fix needs |
-  |---|---|---|
-  | Rows change after a task's 404 and a later count | The 404 rests on the absence of the task's node, while the shards still commit its prepared batches. A resumed node can also send one before it learns of its removal | A fence: shards refuse the prepares of a removed gateway, and the 404 waits for their earlier batches. The task's id names no index, so that wait would cover all shards, also red ones. It is a change of the protocol |
-  | Wagtail's searches without a slice get 400 or 404 during `ATOMIC_REBUILD` | They scroll. The alias briefly has both indexes, and a scroll needs one. Deleting the old index then ends its scrolls | Scrolls over several indexes. OpenSearch answers with duplicates or too few rows in that interval |
+- **In their own entries:** [rows that changed after a task's 404](rows-change-after-task-is-missing.md), and [Wagtail's scrolls during `ATOMIC_REBUILD`](scroll-refuses-alias-of-two-indexes.md).
 
 - **Not bugs:** OpenSearch's answer is the faulty one. It omits `normalized_value` under a descending order, although the change per unit is defined. Its `numeric_detection` takes `5f` and `NaN` for numbers because Java parses them. It matches nothing for `wi-fi` once a `length` filter has broken the token graph. With a `filter`, its `nested` sort does not restrict the documents to the `path`; that was not reproduced with a field of the root or an included child.

@@ -75,6 +75,8 @@ pub(crate) enum Administration {
         change: RetentionChange,
         token: u64,
     },
+    /// The barrier of a change of the index's definition, without a change. From cluster version 5.
+    WaitForBarrier(IndexId),
 }
 
 impl Administration {
@@ -82,7 +84,10 @@ impl Administration {
     fn can_change_definitions(&self) -> bool {
         match self {
             Self::CreateIndex { definition, .. } => !definition.aliases.is_empty(),
-            Self::GetStatus | Self::ListMembers | Self::ConfirmCatalogVersion => false,
+            Self::GetStatus
+            | Self::ListMembers
+            | Self::ConfirmCatalogVersion
+            | Self::WaitForBarrier(_) => false,
             _ => true,
         }
     }
@@ -244,6 +249,10 @@ impl Coordinator {
             Administration::DelayMappingMerges(index_id, delay) => {
                 self.delay_mapping_merges(index_id, delay);
                 return drop(sender.send(Ok(AdministrationReply::Done)));
+            }
+            Administration::WaitForBarrier(index_id) => {
+                let (writes, reply) = (EarlierWrites::Visible, Ok(AdministrationReply::Done));
+                return self.add_deferred_reply(context, vec![index_id], writes, reply, sender);
             }
             Administration::ConfirmCatalogVersion => {
                 return self.renewal.reply_after_renewal(sender);

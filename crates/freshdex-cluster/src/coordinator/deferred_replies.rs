@@ -65,6 +65,18 @@ impl Coordinator {
         if is_refused {
             changed_index_ids.clear();
         }
+        self.add_deferred_reply(context, changed_index_ids, earlier_writes, reply, sender);
+    }
+
+    /// Sends `reply` after a barrier of the indexes, which starts once every member has the present state.
+    pub(super) fn add_deferred_reply(
+        &mut self,
+        context: &mut Context,
+        changed_index_ids: Vec<IndexId>,
+        earlier_writes: EarlierWrites,
+        reply: Result<AdministrationReply>,
+        sender: oneshot::Sender<Result<AdministrationReply>>,
+    ) {
         self.deferred_replies.push(DeferredReply {
             revision: self.state.revision,
             changed_index_ids,

@@ -34,6 +34,7 @@ use crate::catalog::{NodeId, ShardKey};
 use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::replica::requests::{MaintenanceGoal, MaintenanceRequest, TiersRequest};
 use crate::rpc::{Alternative, create_reply_error};
+use crate::timings::TIMINGS;
 
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -512,6 +513,25 @@ impl Service for Gateway {
 
     fn get_process_id(&self) -> ProcessId {
         self.endpoint.member.id.0
+    }
+
+    async fn wait_for_removed_gateways(&self, index: &Index) -> Result<()> {
+        if self.endpoint.state.load().get_cluster_version() < ClusterVersion::V5 {
+            return Ok(());
+        }
+        // An owner that knows of the removal accepts a prepare of up to this age. The barrier covers the other owners.
+        self.runtime.sleep(TIMINGS.member_timeout).await;
+        let attempt = || self.call_coordinator(Administration::WaitForBarrier(index.id));
+        let (barrier, timeout) = (
+            self.retry_while_unavailable(attempt),
+            self.config.query_timeout,
+        );
+        match self.runtime.run_with_timeout(timeout, barrier).await {
+            Some(Ok(_)) => Ok(()),
+            _ => Err(Error::unavailable(format!(
+                "the last writes of a node that has left the cluster are still undecided after {timeout:?}"
+            ))),
+        }
     }
 
     async fn fetch_members(&self) -> Result<MemberList> {
