@@ -283,6 +283,8 @@ impl Replica {
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
         engine.storage.signals.lock().steady_time = participant.read_steady_time(context);
         engine.storage.signals.lock().log_pool = None;
+        // After a cancelled split, an earlier epoch's would make every later manifest terminal.
+        engine.storage.signals.lock().final_freeze = None;
         let sealed_epochs = manifest.value.to_sealed_epochs();
         let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
         let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);

@@ -273,7 +273,10 @@ fn table_file_that_is_lost_in_a_split_cancels_it() {
             fixture.put_objects(files);
             cluster.wait_until_green().await?;
             fixture.write_batches().await?;
+            // The parents have unflushed writes when they close.
+            let clients = fixture.workload.start_clients(4, 20);
             fixture.workload.finish_splits().await?;
+            drop(clients);
             fixture.workload.restart_and_check().await
         })
     });
