@@ -75,7 +75,7 @@ impl Routing {
             Some(shard_id) => Err(Error::new(
                 ErrorKind::TableLost,
                 format!(
-                    "shard {shard_id} of index [{}] has lost a table file; GET /_freshdex/shards names it",
+                    "shard {shard_id} of index [{}] has lost a table file, or its replay waits for memory; GET /_freshdex/shards names the cause",
                     index.definition.name
                 ),
             )),

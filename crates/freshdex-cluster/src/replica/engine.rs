@@ -12,6 +12,7 @@ use freshdex_wal::LogPosition;
 
 use super::disk_budget::{DiskAdmission, DiskShare};
 use super::reclamation::Reclamation;
+use super::replay_memory::{Replay, ReplayStep};
 use super::requests::{MaintenanceGoal, MaintenanceRequest};
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
@@ -66,6 +67,7 @@ pub(super) struct Engine {
     pub defers_reports: bool,
     pub events: EventSender,
     pub utilization: ApplyUtilization,
+    pub replay: Option<Replay>,
     /// Lent to the running job.
     writer: Option<Box<ShardWriter>>,
     queue: Vec<Arc<CommittedBatch>>,
@@ -114,6 +116,7 @@ impl Engine {
             defers_reports: false,
             events,
             utilization: ApplyUtilization::default(),
+            replay: None,
             writer: Some(writer),
             queue: Vec::new(),
             queued_watermark: None,
@@ -176,9 +179,11 @@ impl Engine {
             if self.writer.is_some() {
                 self.record_watermark(context, self.queued_watermark);
             }
-        } else if let Some(mut writer) = self.take_ready_writer(context) {
-            let batches = std::mem::take(&mut self.queue);
-            let watermark = self.queued_watermark;
+        } else if let Some((mut writer, batches)) = self.take_job_input(context) {
+            let watermark = match self.queue.first() {
+                Some(next) => limit_watermark(self.queued_watermark, next),
+                None => self.queued_watermark,
+            };
             let storage = self.storage.clone();
             let events = self.events.clone();
             let is_cleanup_due = self.reclamation.start_apply_job(context.now);
@@ -199,6 +204,26 @@ impl Engine {
         }
         self.utilization
             .record_state(context.now, self.writer.is_none());
+        (self.replay).take_if(|replay| replay.check_end(self.queued_watermark, self.applied));
+    }
+
+    /// Returns the writer and the batches for an apply job, if one can start.
+    fn take_job_input(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(Box<ShardWriter>, Vec<Arc<CommittedBatch>>)> {
+        let writer = self.take_ready_writer(context)?;
+        let Some(replay) = &mut self.replay else {
+            return Some((writer, std::mem::take(&mut self.queue)));
+        };
+        let own_bytes = self.unflushed_share.get_size();
+        match replay.plan_step(context, &self.events.host, &self.queue, own_bytes) {
+            ReplayStep::Apply(count) => return Some((writer, self.queue.drain(..count).collect())),
+            ReplayStep::Wait => {}
+            ReplayStep::Defer => self.events.send_event(ReplicaEvent::ReplayDeferred),
+        }
+        self.writer = Some(writer);
+        None
     }
 
     /// Returns `None` while a job runs, and while the queue has a batch whose schema this node has not received yet.
@@ -220,6 +245,13 @@ impl Engine {
         }
         self.writer = progress.writer.take();
         self.record_watermark(context, progress.watermark);
+        if self.writer.is_some()
+            && let Some(replay) = &mut self.replay
+        {
+            replay.finish_step();
+            // The next step of any replay must find this one's memtables counted.
+            self.update_unflushed_size(context);
+        }
     }
 
     fn record_watermark(&mut self, context: &mut Context, watermark: Option<Watermark>) {
@@ -265,7 +297,6 @@ impl Engine {
             .state
             .find_owner(self.events.key)
             .filter(|owner| *owner != context.node_id);
-        self.unflushed_log_bytes = self.count_log_bytes_after(flushed_timestamp);
         let batches = self.history.truncate_stream(
             flushed_timestamp,
             stream_needed_after,
@@ -278,16 +309,7 @@ impl Engine {
         if sources.is_some() || !batches.is_empty() {
             context.runtime.drop_in_background((sources, batches));
         }
-        self.statistics = self
-            .storage
-            .shard
-            .get_statistics(context.read_clock_timestamp());
-        // An empty memtable has a size too, which no flush releases.
-        self.unflushed_share
-            .set_size(match self.unflushed_log_bytes {
-                0 => 0,
-                log_bytes => log_bytes.max(self.statistics.tiers.memtable_bytes),
-            });
+        self.update_unflushed_size(context);
         self.update_disk_share();
         let admission = match self.disk_share.admission {
             // Only deletes can end such a shortage. The backlog pressure bounds their memory.
@@ -338,6 +360,22 @@ impl Engine {
                 "flushes or merges are behind; delaying writes"
             );
         }
+    }
+
+    /// Also refreshes the statistics.
+    fn update_unflushed_size(&mut self, context: &mut Context) {
+        let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
+        self.unflushed_log_bytes = self.count_log_bytes_after(flushed_timestamp);
+        self.statistics = self
+            .storage
+            .shard
+            .get_statistics(context.read_clock_timestamp());
+        // An empty memtable has a size too, which no flush releases.
+        self.unflushed_share
+            .set_size(match self.unflushed_log_bytes {
+                0 => 0,
+                log_bytes => log_bytes.max(self.statistics.tiers.memtable_bytes),
+            });
     }
 
     fn update_disk_share(&mut self) {
@@ -510,6 +548,14 @@ fn prefetch_pages(writer: &ShardWriter, batches: &[Arc<CommittedBatch>]) -> usiz
     batches.len()
 }
 
+/// Returns the part of `watermark` that holds before `next` is applied.
+fn limit_watermark(watermark: Option<Watermark>, next: &CommittedBatch) -> Option<Watermark> {
+    watermark.map(|last| Watermark {
+        timestamp: last.timestamp.min(next.timestamp.to_previous()),
+        ..last
+    })
+}
+
 fn apply_batches(
     storage: &ReplicaStorage,
     mut writer: Box<ShardWriter>,
@@ -553,14 +599,9 @@ fn apply_batches(
         if remaining_count == 0
             && let Some(next) = batches.get(index + 1)
         {
-            let applied_through = next.timestamp.to_previous();
-            let watermark = watermark.map(|last| Watermark {
-                timestamp: last.timestamp.min(applied_through),
-                ..last
-            });
             let progress = ApplyProgress {
                 results: std::mem::take(&mut results),
-                watermark,
+                watermark: limit_watermark(watermark, next),
                 writer: None,
             };
             events.send_event(ReplicaEvent::Applied(progress));

@@ -23,6 +23,7 @@ use super::pins::Pins;
 use super::pool_recovery::PoolReads;
 use super::quarantine::ApplyMarker;
 use super::recovery_progress::TableFetches;
+use super::replay_memory::ReplayReservations;
 use super::retained_snapshots::RetainedSnapshots;
 use super::stall::StallMonitor;
 use super::step_permits::StepPermits;
@@ -73,6 +74,7 @@ pub(crate) struct ReplicaHost {
     pub(super) unflushed_totals: Arc<UnflushedTotals>,
     pub(super) step_permits: StepPermits,
     pub(super) write_reservations: Reservations,
+    pub(super) replay_reservations: ReplayReservations,
     pub forecast_queue: ForecastQueue,
     /// Each stream that sends a backlog to its standby holds a clone.
     pub(super) backlog_streams: Arc<()>,
@@ -132,6 +134,7 @@ impl ReplicaHost {
             unflushed_totals: Arc::default(),
             step_permits: StepPermits::new(context.config.max_unflushed_bytes),
             write_reservations: Reservations::default(),
+            replay_reservations: ReplayReservations::default(),
             forecast_queue: ForecastQueue::new(context.runtime.clone()),
             backlog_streams: Arc::default(),
             query_scheduler: QueryScheduler::new(context.runtime.clone()),

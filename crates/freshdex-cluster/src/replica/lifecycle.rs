@@ -18,12 +18,13 @@ use super::flush_comparison::FlushComparison;
 use super::handover::{IncomingHandover, is_handover};
 use super::host::StorageMap;
 use super::log_policy::LogPolicy;
-use super::lost_table::OwnerWithoutTable;
+use super::lost_table::{OwnerWithoutTable, TableBlocker};
 use super::owner::Owner;
 use super::recovery::{
     ClaimedTable, OpenReplica, OpenStorage, Takeover, open_standby, take_over_shard,
 };
 use super::recovery_progress::RecoveryMeter;
+use super::replay_memory::Replay;
 use super::schedule::ReplicaProgress;
 use super::storage::follower::follow_manifests;
 use super::storage::maintenance::maintain_storage;
@@ -62,6 +63,8 @@ pub(super) struct Replica {
     flush_comparison: FlushComparison,
     /// The standby is reopened because it has fallen behind.
     is_reopening: bool,
+    /// The last takeover has dropped its table for lack of memory.
+    is_replay_deferred: bool,
     /// Since when a standby exceeds its memory limit.
     excess_start_time: Option<Time>,
     recovery_meter: RecoveryMeter,
@@ -118,6 +121,7 @@ impl Replica {
             has_stalled_uploads: false,
             flush_comparison: FlushComparison::default(),
             is_reopening: false,
+            is_replay_deferred: false,
             excess_start_time: None,
             recovery_meter: RecoveryMeter::default(),
             urgency: Arc::default(),
@@ -261,25 +265,48 @@ impl Replica {
         let interval = log_policy.get_interval(context, &events.host.control_store);
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
             .with_duplicate_puts(context.config.duplicates_wal_puts);
+        // The coordinator prefers an open replica, so two that both deferred could exchange the shard forever.
+        let replay_bytes = match table {
+            ClaimedTable::Opened(_)
+                if context.state.get_cluster_version() >= ClusterVersion::V5 =>
+            {
+                (events.host).estimate_replay(&log, manifest.value.table.get_flushed_timestamp())
+            }
+            _ => None,
+        };
+        let deferred_bytes = replay_bytes.filter(|_| self.is_replay_deferred);
+        self.is_replay_deferred = false;
+        let reservation = deferred_bytes.and_then(|bytes| events.host.reserve_replay(bytes, false));
         let mut participant = ShardParticipant::new(context, key, wal, log);
         participant.observe_steady_time(context, manifest.value.get_steady_time());
-        match table {
-            ClaimedTable::Retained => {}
-            ClaimedTable::Opened(storage) => self.open_engine(context, storage),
-            ClaimedTable::Lost(path) => {
-                let owner = OwnerWithoutTable::new(
-                    context,
-                    participant,
-                    log_policy,
-                    events,
-                    manifest.value,
-                    path,
-                );
-                self.role = Role::OwnerWithoutTable(Box::new(owner));
-                return;
+        let blocker = match (table, deferred_bytes) {
+            (ClaimedTable::Retained, _) => None,
+            (ClaimedTable::Opened(storage), Some(bytes)) if reservation.is_none() => {
+                self.close_engine(context);
+                Some(TableBlocker::Memory(storage, bytes))
             }
+            (ClaimedTable::Opened(storage), _) => {
+                self.open_engine(context, storage);
+                None
+            }
+            (ClaimedTable::Lost(path), _) => Some(TableBlocker::LostObject(path)),
+        };
+        if let Some(blocker) = blocker {
+            let owner = OwnerWithoutTable::new(
+                context,
+                participant,
+                log_policy,
+                events,
+                manifest.value,
+                blocker,
+            );
+            self.role = Role::OwnerWithoutTable(Box::new(owner));
+            return;
         }
-        let engine = self.engine.as_ref().expect("the table is open");
+        let engine = self.engine.as_mut().expect("the table is open");
+        if replay_bytes.is_some() {
+            engine.replay = Some(Replay::new(reservation));
+        }
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
         engine.storage.signals.lock().steady_time = participant.read_steady_time(context);
         engine.storage.signals.lock().log_pool = None;
@@ -322,6 +349,19 @@ impl Replica {
             (ReplicaEvent::Opened(storage), ..) => {
                 tracing::info!(shard = ?self.events.key, "opened standby");
                 self.open_engine(context, storage);
+                self.start_role(context);
+            }
+            (ReplicaEvent::ReplayDeferred, ..) => {
+                tracing::warn!(shard = ?self.events.key, "the replay does not fit the memory; repeating it after other shards have flushed");
+                self.is_replay_deferred = true;
+                self.close_engine(context);
+                self.start_role(context);
+            }
+            (ReplicaEvent::ReplayAdmitted(storage, reservation), ..) => {
+                self.open_engine(context, storage);
+                let engine = self.engine.as_mut().expect("the table is open");
+                engine.replay = Some(Replay::new(Some(reservation)));
+                self.failure = None;
                 self.start_role(context);
             }
             // The coordinator then prefers any replica that is open.

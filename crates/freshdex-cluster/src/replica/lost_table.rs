@@ -5,7 +5,8 @@
 //! 2. It logs only outcomes. It commits no table and deletes nothing of its shard, so the next owner replays every batch.
 //! 3. Its settled timestamp passes a batch only once its log holds the outcome. Until then the other shards keep theirs.
 //!
-//! Once the table opens, it ends its epoch, and an ordinary takeover follows.
+//! Once the table opens, it ends its epoch, and an ordinary takeover follows. An owner whose replay
+//! [waits for memory](super::replay_memory) has the same role.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +33,14 @@ const LOST_FILE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_PER_CHECK_DURATION: u32 = 4;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Why an owner has no table.
+pub(super) enum TableBlocker {
+    /// The object at this path.
+    LostObject(String),
+    /// The replay into this table needs these bytes.
+    Memory(OpenStorage, u64),
+}
+
 pub(super) struct OwnerWithoutTable {
     pub owner: Owner,
     /// The outcomes of the replayed batches.
@@ -45,7 +54,7 @@ impl OwnerWithoutTable {
         log_policy: LogPolicy,
         events: EventSender,
         manifest: Manifest,
-        lost_path: String,
+        blocker: TableBlocker,
     ) -> Self {
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let history = History::new(flushed_timestamp, manifest.replay_point);
@@ -53,14 +62,10 @@ impl OwnerWithoutTable {
         let task = context.runtime.spawn(Executor::Transfer, async move {
             let outcome = tokio::select! {
                 biased;
-                outcome = open_repaired_table(&task_events, manifest, lost_path) => outcome,
+                outcome = wait_for_table(&task_events, manifest, blocker) => outcome,
                 never = collect_shared_logs_forever(&task_events.host, task_events.key) => match never {},
             };
-            task_events.send_event(match outcome {
-                Ok(Some(storage)) => ReplicaEvent::Opened(storage),
-                Ok(None) => ReplicaEvent::Fenced,
-                Err(error) => ReplicaEvent::Failed(error),
-            });
+            task_events.send_event(outcome);
         });
         let owner = Owner::new(context, participant, log_policy, events, task);
         Self { owner, history }
@@ -90,6 +95,28 @@ impl OwnerWithoutTable {
             settled_through: participant.get_settled_timestamp(),
             highest_prepare_timestamp: participant.get_highest_prepare_timestamp(),
         })
+    }
+}
+
+/// Returns the event that ends the role.
+async fn wait_for_table(
+    events: &EventSender,
+    manifest: Manifest,
+    blocker: TableBlocker,
+) -> ReplicaEvent {
+    match blocker {
+        TableBlocker::LostObject(path) => match open_repaired_table(events, manifest, path).await {
+            Ok(Some(storage)) => ReplicaEvent::Opened(storage),
+            Ok(None) => ReplicaEvent::Fenced,
+            Err(error) => ReplicaEvent::Failed(error),
+        },
+        TableBlocker::Memory(storage, size_bytes) => {
+            events.send_event(ReplicaEvent::Blocked(Some(Error::unavailable(format!(
+                "the replay of its log needs {size_bytes} bytes of memory, and waits for the flushes of other shards"
+            )))));
+            let reservation = events.host.wait_for_replay_memory(size_bytes).await;
+            ReplicaEvent::ReplayAdmitted(storage, reservation)
+        }
     }
 }
 

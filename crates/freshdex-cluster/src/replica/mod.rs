@@ -33,6 +33,7 @@ pub(crate) mod read_request;
 mod reclamation;
 mod recovery;
 mod recovery_progress;
+mod replay_memory;
 pub(crate) mod requests;
 mod retained_snapshots;
 mod retention;
@@ -75,6 +76,7 @@ pub(crate) use self::message::{
 pub(crate) use self::opening_pacer::request_takeovers;
 use self::pool_recovery::PoolCollector;
 use self::recovery::{OpenStorage, Takeover};
+use self::replay_memory::ReplayReservation;
 use self::schedule::PollSchedule;
 use self::shared_logs::{SharedLog, SharedUpload};
 use crate::catalog::{ClusterState, IndexState, NodeId, ShardKey};
@@ -96,6 +98,10 @@ pub(crate) enum ReplicaEvent {
     /// A standby cannot continue from its open table, and opens the newest manifest instead.
     CatchUpFailed(Error),
     TakenOver(Box<Takeover>),
+    /// The replay of a takeover fits only after flushes that it holds back.
+    ReplayDeferred,
+    /// An owner without a table has reserved the memory for its replay.
+    ReplayAdmitted(OpenStorage, ReplayReservation),
     /// A segment of these epochs is stored. Concerns the node, whichever shard it is addressed to.
     ConfirmationNeeded(ShardEpochs, oneshot::Sender<()>),
     /// Concerns the node, whichever shard it is addressed to.

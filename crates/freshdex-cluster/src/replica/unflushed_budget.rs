@@ -49,6 +49,10 @@ impl UnflushedShare {
         }
     }
 
+    pub(super) fn get_size(&self) -> u64 {
+        self.size_bytes
+    }
+
     pub(super) fn set_size(&mut self, size_bytes: u64) {
         let old_bytes = std::mem::replace(&mut self.size_bytes, size_bytes);
         let mut totals = self.totals.lock();

@@ -31,7 +31,7 @@ const PEAK_BYTES_PER_OUTPUT_BYTE: f64 = 1.5;
 /// The same for writes that reserve nothing, which leaves room for those that the limits of several indexes let pass.
 const PEAK_BYTES_PER_UNRESERVED_BYTE: f64 = 2.5;
 /// The write windows bound the logged bytes, and with them an output of this multiple.
-const PLAIN_OUTPUT_FACTOR: u64 = 8;
+pub(super) const PLAIN_OUTPUT_FACTOR: u64 = 8;
 /// A write that exceeds all other reserved ones together may take this multiple of the limit of unflushed writes.
 const LARGEST_WRITE_FACTOR: u64 = 2;
 /// After this time, the measured heap and the size of the memtables include an applied write.
@@ -60,8 +60,14 @@ pub(crate) fn compute_excess_bytes(output_bytes: u64, logged_bytes: u64) -> u64 
 }
 
 /// Returns the logged bytes plus the output that fit while the heap has `heap_bytes`.
-fn compute_reservable_bytes(config: &NodeConfig, heap_bytes: u64) -> u64 {
+pub(super) fn compute_reservable_bytes(config: &NodeConfig, heap_bytes: u64) -> u64 {
     (compute_free_heap_bytes(config, heap_bytes) / PEAK_BYTES_PER_OUTPUT_BYTE) as u64
+}
+
+/// Makes the node release caches and freed memory until `size_bytes` are reservable.
+pub(super) fn request_heap_space(config: &NodeConfig, size_bytes: u64) {
+    let peak_bytes = size_bytes as f64 * PEAK_BYTES_PER_OUTPUT_BYTE;
+    request_smaller_heap((compute_free_heap_bytes(config, 0) - peak_bytes) as u64);
 }
 
 /// Returns the largest output of a write of `logged_bytes` that an empty node admits.
@@ -314,10 +320,9 @@ impl ReplicaHost {
             false => self.config.max_unflushed_bytes,
         };
         let free_bytes = compute_reservable_bytes(&self.config, self.get_heap_bytes())
-            .saturating_sub(reserved_bytes);
+            .saturating_sub(reserved_bytes + self.count_replay_bytes());
         let reason = if memory_bytes > free_bytes {
-            let peak_bytes = memory_bytes as f64 * PEAK_BYTES_PER_OUTPUT_BYTE;
-            request_smaller_heap((compute_free_heap_bytes(&self.config, 0) - peak_bytes) as u64);
+            request_heap_space(&self.config, memory_bytes);
             format!(
                 "the write takes {memory_bytes} bytes with its values and postings, and node [{name}] has memory for {free_bytes}"
             )

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable
 
 from cluster_harness import ClusterTest, poll_result, require_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 ROW_COUNT = 500
@@ -37,8 +37,7 @@ class TakeoverMemoryTest(ClusterTest):
         cluster.wait_until_green()
         is_holding.set()
         is_killed = cluster.limit_memory()
-        if cluster.send_request("POST", "/shop/_bulk", create_descriptions(word_count)).status == 413:
-            return
+        cluster.fetch_json("POST", "/shop/_bulk", create_descriptions(word_count))
         for node in 1, 2:
             cluster.processes[node].kill()
         is_released.set()
@@ -49,10 +48,11 @@ class TakeoverMemoryTest(ClusterTest):
 
         require_result(lambda: is_killed.is_set() or has_all_rows(), "the takeover or a kill")
         check_promise(poll_result(is_killed.is_set, 3), False)
+        cluster.fetch_json("POST", "/shop/_flush")
+        check_promise(is_killed.is_set(), False)
 
     def test_takeover_after_a_small_bulk_fits_memory(self) -> None:
         self.check_takeover(300)
 
-    @expect_failure
     def test_takeover_after_a_large_bulk_fits_memory(self) -> None:
         self.check_takeover(1900)
