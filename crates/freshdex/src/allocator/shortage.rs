@@ -9,6 +9,7 @@ use freshdex_core::index_cache::INDEX_CACHE;
 use freshdex_flow::{HeapEvent, count_allocated_bytes, set_heap_event_handler, set_heap_limit};
 use freshdex_text::TextSource;
 
+use super::thread_cache::set_eager_discard;
 use super::{purge_freed_memory, read_heap_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,6 +18,9 @@ const MIN_PURGE_INTERVAL: Duration = Duration::from_millis(10);
 /// A huge page makes the free memory beside a block resident, and no purge releases that. It adds up to about 100 MiB, so
 /// a node with less memory than this takes none.
 const MIN_HUGE_PAGE_MEMORY_BYTES: u64 = 2 << 30;
+/// The freed blocks beside live ones add up to about 300 MiB that no purge releases. A node without huge pages discards them
+/// as they are freed, until its heap has stayed below half of its memory for this long.
+const EAGER_DISCARD_DURATION: Duration = Duration::from_secs(60);
 /// The index cache keeps its limit divided by this, because searches that find no index cost far more.
 const MIN_CACHE_DIVISOR: u64 = 4;
 /// A purge is due once the memory divided by this has become unused.
@@ -38,6 +42,7 @@ struct HeapMonitor {
     /// What the last purge could not release.
     min_unused_bytes: u64,
     purge_time: Instant,
+    eager_discard_end: Instant,
 }
 
 impl HeapMonitor {
@@ -62,6 +67,7 @@ impl HeapMonitor {
     /// Sets the limit of reads, after a purge if the heap exceeds `requested_bytes` and much of it has become unused.
     fn update_limit(&mut self, requested_bytes: u64) {
         let heap_bytes = read_heap_bytes();
+        self.update_discard_mode(heap_bytes);
         let unused_bytes = heap_bytes.saturating_sub(count_allocated_bytes());
         self.min_unused_bytes = unused_bytes.min(self.min_unused_bytes);
         if heap_bytes > requested_bytes
@@ -71,6 +77,14 @@ impl HeapMonitor {
         }
         let limit_bytes = (self.memory_bytes as f64 * MAX_READ_FRACTION) as u64;
         set_heap_limit(limit_bytes, self.min_unused_bytes);
+    }
+
+    fn update_discard_mode(&mut self, heap_bytes: u64) {
+        let now = Instant::now();
+        if self.memory_bytes < MIN_HUGE_PAGE_MEMORY_BYTES && heap_bytes > self.memory_bytes / 2 {
+            self.eager_discard_end = now + EAGER_DISCARD_DURATION;
+        }
+        set_eager_discard(now < self.eager_discard_end);
     }
 
     fn purge_heap(&mut self) {
@@ -113,6 +127,7 @@ pub fn start_shortage_monitor(memory_bytes: u64, max_cache_bytes: u64) -> io::Re
         max_cache_bytes,
         min_unused_bytes: 0,
         purge_time: Instant::now(),
+        eager_discard_end: Instant::now(),
     }));
     // Reads can allocate and free hundreds of megabytes within `CHECK_INTERVAL`, so they also run the monitor.
     let shared_monitor = monitor.clone();

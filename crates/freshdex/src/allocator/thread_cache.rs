@@ -8,6 +8,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshdex_flow::record_heap_change;
 use freshdex_runtime::{record_allocation, record_allocation_failure};
@@ -22,8 +23,22 @@ const PRECISION_BITS: u32 = 3;
 const MAX_STACK_BYTES: usize = 16 << 10;
 const MAX_BLOCK_COUNT: usize = 31;
 /// A freed block of this size leaves the memory at once. The next one rarely takes its place, so both would be resident.
-const MIN_DISCARDED_BYTES: usize = 64 << 20;
+const HUGE_BLOCK_BYTES: usize = 64 << 20;
+/// mimalloc keeps blocks from about this size in pages of 0.5 or 4 MiB, of which a purge releases only the empty ones.
+const MEDIUM_BLOCK_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = SizeClass::new(MAX_BLOCK_BYTES, true).index + 1;
+
+static MIN_DISCARDED_BYTES: AtomicUsize = AtomicUsize::new(HUGE_BLOCK_BYTES);
+
+/// Sets whether freed blocks from [`MEDIUM_BLOCK_BYTES`] on leave the memory at once. Their reuse then causes page faults.
+pub(super) fn set_eager_discard(is_eager: bool) {
+    let size_bytes = if is_eager {
+        MEDIUM_BLOCK_BYTES
+    } else {
+        HUGE_BLOCK_BYTES
+    };
+    MIN_DISCARDED_BYTES.store(size_bytes, Relaxed);
+}
 
 thread_local! {
     static STACKS: [BlockStack; CLASS_COUNT] = const { [const { BlockStack::new() }; CLASS_COUNT] };
@@ -173,7 +188,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         if !SizeClass::from_layout(layout).is_some_and(|class| class.push_block(block)) {
             let layout = get_block_layout(layout);
             add_allocated_bytes(-(layout.size() as i64));
-            if layout.size() >= MIN_DISCARDED_BYTES {
+            if layout.size() >= MIN_DISCARDED_BYTES.load(Relaxed) {
                 // SAFETY: the caller gives up the block, which has this size.
                 unsafe { discard_pages(block, layout.size()) };
             }
@@ -217,10 +232,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
 /// `block` must be an allocation of `size_bytes`, whose content nothing reads any more.
 #[cold]
 unsafe fn discard_pages(block: *mut u8, size_bytes: usize) {
-    /// A multiple of every page size.
-    const ALIGNMENT: usize = 2 << 20;
-    let offset = block.addr().next_multiple_of(ALIGNMENT) - block.addr();
-    let length = size_bytes.saturating_sub(offset) / ALIGNMENT * ALIGNMENT;
+    // SAFETY: the call takes no pointer, and does not allocate.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let offset = block.addr().next_multiple_of(page_bytes) - block.addr();
+    let length = size_bytes.saturating_sub(offset) / page_bytes * page_bytes;
     // SAFETY: the range is within the block, and stays mapped.
     unsafe {
         libc::madvise(
@@ -264,6 +279,13 @@ mod tests {
     /// Each block is filled with a byte of its own, and is freed by a later thread than the one that allocated it.
     #[test]
     fn live_blocks_are_aligned_and_keep_their_content_across_threads() {
+        for is_eager in [true, false] {
+            set_eager_discard(is_eager);
+            check_live_blocks();
+        }
+    }
+
+    fn check_live_blocks() {
         let mut blocks: Vec<(usize, Layout, u8)> = Vec::new();
         let mut rng = StdRng::seed_from_u64(1);
         let mut run_step = || {

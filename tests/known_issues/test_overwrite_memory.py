@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster_harness import ClusterTest
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 ROW_COUNT = 6000
@@ -49,6 +49,5 @@ class OverwriteTest(ClusterTest):
     def test_overwrites_fit_2048_mib(self) -> None:
         self.check_overwrites(2048)
 
-    @expect_failure
     def test_overwrites_fit_512_mib(self) -> None:
         self.check_overwrites(512)
