@@ -26,7 +26,7 @@ pub use condition::{KeyState, decide_change, detects_noop};
 pub use evaluation::Evaluation;
 pub use evaluator::{Evaluator, MemberMap, find_mapped_member};
 pub use node::{Node, NodeMembers};
-pub use point_patch::{has_point_object, may_have_point_object};
+pub use point_patch::{clear_point_objects, has_point_object, may_have_point_object};
 pub use resolution::{Resolution, RowReader, ScriptChange};
 pub use source::{
     MAX_COMPONENT_JSON_BYTES, SourceMember, is_same_value, measure_key, measure_member_name,

@@ -52,6 +52,11 @@ pub fn has_point_object(schema: &Schema, patch_json: &str) -> bool {
     is_found
 }
 
+/// Replaces each object of `patch` that is a point by `null`, which leaves what can be validated without the row.
+pub fn clear_point_objects(schema: &Schema, patch: &mut JsonValue<'_>) {
+    visit_point_objects(schema, "", patch, &mut |_, point| *point = JsonValue::Null);
+}
+
 /// Returns `patch_json` with the keys of the stored objects that its points are merged into.
 pub(crate) fn complete_points<'a, 'p>(
     schema: &'a Schema,

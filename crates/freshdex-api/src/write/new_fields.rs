@@ -18,6 +18,7 @@ use freshdex_core::operation::{
     Condition, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema};
+use freshdex_row::{has_point_object, may_have_point_object};
 
 use super::batch::SourceError;
 use super::decisions::ItemDecisions;
@@ -216,7 +217,14 @@ impl NewFields {
         let Some((request, parts)) = self.row_request.as_mut().zip(item.parse_update()) else {
             return false;
         };
-        let is_always_written = parts.is_patch_upserted && item.condition == Condition::None;
+        // Only its row shows whether the patch of a point is valid.
+        let has_point = |patch: &JsonValue<'_>| {
+            may_have_point_object(schema, item.source.as_bytes())
+                && has_point_object(schema, &patch.to_string())
+        };
+        let is_always_written = parts.is_patch_upserted
+            && item.condition == Condition::None
+            && !parts.patch.as_ref().is_some_and(has_point);
         let unmapped_updates = &mut self.decisions.unmapped_updates;
         unmapped_updates.extend(has_unmapped_value.then_some(self.item_position));
         // An invalid patch without an `upsert` fails in any case.

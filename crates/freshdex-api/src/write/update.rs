@@ -174,9 +174,33 @@ fn encode_patch(
     if !freshdex_row::has_point_object(schema, json) {
         return result.map(|()| false);
     }
+    if result.is_err() {
+        check_unmapped_values(schema, semantics, json)?;
+    }
     encoder.truncate_members(old_length);
     encoder.push_deferred_json(json);
     Ok(true)
+}
+
+/// Fails if the patch `json` has an unmapped value, which the error of an incomplete point before it would hide.
+#[cold]
+fn check_unmapped_values(
+    schema: &Schema,
+    semantics: SemanticsVersion,
+    json: &str,
+) -> Result<(), Error> {
+    let mut patch = JsonValue::parse_text(json)?;
+    freshdex_row::clear_point_objects(schema, &mut patch);
+    let result = read_patch(
+        schema,
+        semantics,
+        &mut JsonReader::new(&patch.to_string()),
+        &mut MembersEncoder::new(&mut Vec::new()),
+    );
+    match result {
+        Err(error) if error.kind == ErrorKind::UnmappedField => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the text of the next value, whose depth and keys are checked.
