@@ -161,7 +161,8 @@ impl Gateway {
         let start_time = self.runtime.get_time();
         let mut uploads = Vec::new();
         for _ in 0..MAX_STAGING_ROUNDS {
-            self.retry_while_unavailable(|| std::future::ready(self.check_part_owners(request)))
+            let check_owners = || std::future::ready(self.check_part_owners(request));
+            self.retry_with_timeout(self.config.write_timeout, check_owners)
                 .await?;
             let mut parts_by_owner: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for part in request.operations.iter().flatten() {
@@ -297,7 +298,8 @@ impl Gateway {
             }
             // Repeating a whole window at once would congest a link that has become slow.
             let _permit = retry_permit.acquire().await;
-            self.retry_while_unavailable(attempt).await
+            self.retry_with_timeout(self.config.write_timeout, attempt)
+                .await
         };
         let admit_group = |chunks| async move {
             let permit = self

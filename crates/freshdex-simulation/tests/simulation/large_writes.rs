@@ -202,6 +202,29 @@ fn write_commits_although_an_owner_is_killed_during_its_transfer() {
     });
 }
 
+#[test]
+fn transfer_outlasts_the_query_timeout_when_its_owner_is_killed() {
+    let mut config = create_node_config();
+    config.query_timeout = Duration::from_micros(100);
+    run_directed_with_config(2, TOPOLOGY, &config, async |fixture| {
+        let (owner, gateway) = create_single_shard_index(fixture).await?;
+        let cluster = &fixture.workload.cluster;
+        let fault = LinkFault::LimitWriteBandwidth(7e5);
+        (cluster.network).add_fault(&[gateway], &cluster.list_machines(), fault, 3 * SECOND);
+        let kill_owner = async {
+            sleep(SECOND).await;
+            cluster.kill_node(owner);
+        };
+        let error_kinds =
+            futures::join!(send_concurrent_writes(fixture, gateway, 1), kill_owner).0?;
+        ensure!(
+            error_kinds == [None],
+            "the write failed with {error_kinds:?}"
+        );
+        Ok(())
+    });
+}
+
 /// Sends `write_count` writes of 4.4 MB through `gateway_machine` at once. Returns the error kind of each.
 async fn send_concurrent_writes(
     fixture: &Fixture,
