@@ -1,7 +1,10 @@
 //! The part of an index's definition that is logged with a batch, because it decides how the batch is applied.
 //!
-//! Encoding, before the first operation: `0xFE` and the output limit, if there is one; then `0xFF` and the other members,
-//! unless they have their defaults; then `0xFD` and the [`BulkRange`]s as a byte string, if there are any. All are in postcard.
+//! Encoding, before the first operation: `0xFE` and the output limit, if there is one; then `0xFC` and the expiry margin, unless
+//! it is zero; then `0xFF` and the other members, unless they have their defaults;
+//! then `0xFD` and the [`BulkRange`]s as a byte string, if there are any. All are in postcard.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,7 @@ use crate::schema::history::SchemaVersion;
 const MARKER: u8 = 0xFF;
 const OUTPUT_LIMIT_MARKER: u8 = 0xFE;
 const BULK_RANGES_MARKER: u8 = 0xFD;
+const EXPIRY_MARGIN_MARKER: u8 = 0xFC;
 
 /// The operations of a batch that belong to one request, which the shard applies or skips only for reasons of their own.
 /// It is logged from cluster version 5 on.
@@ -34,6 +38,10 @@ pub struct BatchHeader {
     /// by this much. It follows the nodes' memory, and is logged from cluster version 5 on.
     #[serde(skip)]
     pub output_limit_mib: Option<u32>,
+    /// The batch's deletes expire this much later, which covers the expected time until their acknowledgement. It is zero
+    /// before cluster version 5.
+    #[serde(skip)]
+    pub expiry_margin: Duration,
 }
 
 impl BatchHeader {
@@ -42,6 +50,7 @@ impl BatchHeader {
             schema_version: definition.schema.get_version(),
             updated_delete_retention: definition.updated_delete_retention,
             output_limit_mib: None,
+            expiry_margin: Duration::ZERO,
         }
     }
 
@@ -72,10 +81,12 @@ impl BatchHeader {
     #[inline]
     fn split_sections(batch: &[u8]) -> (Self, Option<&[u8]>, &[u8]) {
         let (output_limit_mib, batch) = split_section(batch, OUTPUT_LIMIT_MARKER);
+        let (expiry_margin, batch) = split_section(batch, EXPIRY_MARGIN_MARKER);
         let (header, batch) = split_section::<Self>(batch, MARKER);
         let (ranges, operations) = split_section(batch, BULK_RANGES_MARKER);
         let header = Self {
             output_limit_mib,
+            expiry_margin: expiry_margin.unwrap_or_default(),
             ..header.unwrap_or_default()
         };
         (header, ranges, operations)
@@ -86,6 +97,10 @@ impl BatchHeader {
         let mut header = Vec::new();
         if let Some(limit_mib) = self.output_limit_mib.take() {
             append_section(&mut header, OUTPUT_LIMIT_MARKER, limit_mib);
+        }
+        let expiry_margin = std::mem::take(&mut self.expiry_margin);
+        if !expiry_margin.is_zero() {
+            append_section(&mut header, EXPIRY_MARGIN_MARKER, expiry_margin);
         }
         if self != Self::default() {
             append_section(&mut header, MARKER, self);

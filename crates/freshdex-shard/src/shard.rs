@@ -15,7 +15,9 @@ use crate::context::ShardContext;
 use crate::layout::ROWS_FAMILY;
 use crate::manifest::{FlushPoint, Tier};
 use crate::memtables::Memtables;
-use crate::merge::{Generation, JobPlanner, OutputLimit, Tiers, get_memtable_bytes};
+use crate::merge::{
+    Generation, JobPlanner, OutputLimit, Tiers, estimate_flush_bytes, get_memtable_bytes,
+};
 use crate::sources::Source;
 use crate::table::Table;
 use crate::text_removals::TextRemovals;
@@ -30,6 +32,8 @@ use crate::{
 pub struct ShardStatistics {
     pub tiers: TierStatistics,
     pub active_memtable_bytes: u64,
+    /// The disk space that the flush of all memtables takes.
+    pub flush_bytes: u64,
     /// Patches have written so much beyond their own size that the shard will refuse operations until its next freeze.
     pub needs_freeze: bool,
     /// The timestamp of the first batch since the last freeze.
@@ -192,6 +196,7 @@ impl Shard {
                 .chain([&active])
         };
         let mut source_count = 0;
+        let mut flush_bytes = 0;
         for (family_id, family) in planner.get_layout().families.iter().enumerate() {
             let files = &table.families[family_id].files;
             for file in files {
@@ -209,6 +214,7 @@ impl Shard {
                 memtable_count += usize::from(memtable.get_entry_count() > 0);
                 tiers.memtable_entries += u64::from(memtable.get_entry_count());
                 tiers.memtable_bytes += get_memtable_bytes(memtable);
+                flush_bytes += estimate_flush_bytes(memtable);
             }
             if family.is_index() {
                 source_count = source_count.max((files.len() + memtable_count) as u32);
@@ -223,6 +229,7 @@ impl Shard {
         ShardStatistics {
             tiers,
             active_memtable_bytes: active.memtables.iter().map(get_memtable_bytes).sum(),
+            flush_bytes,
             needs_freeze: self.amplification.needs_freeze(),
             active_memtable_since: active.oldest_write,
             source_count,

@@ -5,5 +5,5 @@
 - **Cause:** nothing renews the lease of a finished batch while `write_bulk` waits for the others, so the shard's steady clock runs. The late `SteadyClock::grant_lease` restores that time with a `ClockLimit`, which is only in the owner's memory. The next prepare logs the advanced steady time, and a successor or a split's descendant continues from it. No fix has caused it: the build before 4c977060 also revives the row after 3.0 s. The journal of that fix names the remainder only for a paused gateway, and the README not at all. Renewing during the wait would keep the clock stopped, as for a stall of `cluster/state`; the paused gateway needs a logged limit.
 - **Fix:** `run_with_renewals` renews the lease of each committed batch every 0.25 s until the bulk has its response. The renewal names the commit timestamp, so the owner knows the batch and stops its clock, and no prepare logs the wait.
 - **Test:** `test_delete_lease_takeover.py`.
-- **Cost:** four calls per second to each owner of a waiting batch's deletes. Such bulks now [extend the retention](slow-deletes-extend-retention.md) as slow deletes do.
+- **Cost:** four calls per second to each owner of a waiting batch's deletes. Such bulks [extended the retention](slow-deletes-extend-retention.md) as slow deletes did.
 - **Remains:** a paused gateway renews nothing, and the limit that restores its pause is not logged. The README lists that.

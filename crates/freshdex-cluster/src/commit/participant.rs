@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
+use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::{ShardId, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_wal::{ClosedSection, Epoch, LogPosition, PoolId, SegmentUpload, Urgency, WalWriter};
@@ -214,7 +215,7 @@ impl ShardParticipant {
 
     /// Keeps the deletes in `payload` from expiring within `gc_deletes` of their acknowledgement.
     fn delay_expiry(&mut self, context: &Context, prepare_timestamp: Timestamp, payload: &Payload) {
-        if matches!(payload, Payload::Operations(_))
+        if let Payload::Operations(encoded) = payload
             && let Some(index) = context.state.indexes.get(&self.key.index_id)
         {
             let retention = index.index.definition.get_delete_retention();
@@ -222,7 +223,8 @@ impl ShardParticipant {
             let now = get_running_time(context);
             // A gateway then reports the outcome as unknown.
             let deadline = now + context.config.write_timeout * 2;
-            (self.steady_clock).add_batch(now, prepare_timestamp, retention, deadline);
+            let margin = BatchHeader::split_batch(encoded).0.expiry_margin;
+            (self.steady_clock).add_batch(now, prepare_timestamp, retention, margin, deadline);
         }
     }
 

@@ -5,10 +5,11 @@
 //! last record of one owner and the takeover by the next is not counted. Nor is a pause of the process, which may be a jump
 //! of that clock.
 //!
-//! A delete's expiry is the steady time of its prepare plus `gc_deletes`, but its retention starts at the acknowledgement.
+//! A delete's expiry is the steady time of its prepare plus its batch's [margin](crate::gateway::expiry_margin) and `gc_deletes`,
+//! but its retention starts at the acknowledgement.
 //! So the clock stays below the expiry of each batch until that long after the batch is visible, and after the end of
 //! its gateway's [lease](crate::gateway::delete_lease). A successor does not know these limits, so the clock also stops
-//! while a batch has waited for [`MAX_COUNTED_COMMIT_DURATION`].
+//! while a batch has waited for its margin, which the log holds, and [`MAX_COUNTED_COMMIT_DURATION`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -40,7 +41,10 @@ pub(crate) struct LeaseTerms {
 
 /// A batch with operations that no gateway can have acknowledged.
 struct UnacknowledgedBatch {
+    /// That of its prepare, plus its margin.
     steady_time: Timestamp,
+    /// The lowest `steady_time` of this batch and all later ones.
+    min_steady_time: Timestamp,
     retention: Duration,
     /// The commit timestamp, or the prepare timestamp while there is none.
     timestamp: Timestamp,
@@ -85,7 +89,7 @@ impl SteadyClock {
         let advance_time =
             |steady_time: Timestamp, time| steady_time.saturating_add(now.saturating_sub(time));
         let batch_limit = self.batches.values().next().map(|batch| {
-            let start_time = batch.steady_time.max(self.start_time);
+            let start_time = batch.min_steady_time.max(self.start_time);
             (start_time.saturating_add(MAX_COUNTED_COMMIT_DURATION)).to_previous()
         });
         (self.limits.iter())
@@ -109,14 +113,20 @@ impl SteadyClock {
         now: Time,
         prepare_timestamp: Timestamp,
         retention: Duration,
+        margin: Duration,
         deadline: Time,
     ) {
         if !retention.is_zero() {
             let steady_time = self.read_time(now);
             // The lease of a replayed batch began under an earlier owner.
             let is_replayed = steady_time <= self.start_time;
+            let steady_time = steady_time.saturating_add(margin);
+            (self.batches.values_mut().rev())
+                .take_while(|earlier| earlier.min_steady_time > steady_time)
+                .for_each(|earlier| earlier.min_steady_time = steady_time);
             let batch = UnacknowledgedBatch {
                 steady_time,
+                min_steady_time: steady_time,
                 retention: retention.clamp(MIN_RETENTION, MAX_RETENTION),
                 timestamp: prepare_timestamp,
                 deadline,
@@ -241,12 +251,24 @@ mod tests {
 
     /// Prepares a batch in each step, acknowledges it `latency_steps` later, and returns the reading of each step.
     fn simulate_load(retention_steps: u32, latency_steps: u32, step_count: u32) -> Vec<Timestamp> {
+        simulate_margins(retention_steps, latency_steps, step_count, |_| {
+            Duration::ZERO
+        })
+    }
+
+    fn simulate_margins(
+        retention_steps: u32,
+        latency_steps: u32,
+        step_count: u32,
+        get_margin: impl Fn(u32) -> Duration,
+    ) -> Vec<Timestamp> {
         let mut clock = SteadyClock::default();
         clock.observe_time(Time::ZERO, Timestamp::ZERO);
         let run_step = |step: u32| {
             let (now, timestamp) = (STEP * step, u64::from(step + latency_steps));
             clock.record_read_timestamp(now, Timestamp(step.into()));
-            clock.add_batch(now, Timestamp(timestamp), STEP * retention_steps, Time::MAX);
+            let (retention, margin) = (STEP * retention_steps, get_margin(step));
+            clock.add_batch(now, Timestamp(timestamp), retention, margin, Time::MAX);
             assert!(clock.limits.len() <= 8);
             clock.read_time(now)
         };
@@ -272,6 +294,18 @@ mod tests {
         assert!(loss <= STEP * 11 * 60, "{loss:?}");
     }
 
+    #[test]
+    fn clock_loses_nothing_to_batches_that_end_within_their_margins() {
+        let readings = simulate_margins(2000, 300, 10_000, |_| STEP * 301);
+        assert_eq!(readings[9999].duration_since(Timestamp::ZERO), STEP * 9999);
+    }
+
+    #[test]
+    fn clock_stops_for_a_batch_without_a_margin_behind_one_with_a_margin() {
+        let readings = simulate_margins(2000, 300, 300, |step| STEP * 500 * u32::from(step != 10));
+        assert!(readings[299] < readings[10].saturating_add(MAX_COUNTED_COMMIT_DURATION));
+    }
+
     /// A delete is prepared at 100 s, and is visible at once. Other batches follow in each step.
     #[test]
     fn delete_lasts_for_the_retention_after_its_last_lease() {
@@ -294,7 +328,7 @@ mod tests {
             let mut step = 0;
             while clock.read_time(prepare_time + STEP * step) < expiry || step <= 9000 {
                 let (now, timestamp) = (prepare_time + STEP * step, Timestamp(step.into()));
-                clock.add_batch(now, timestamp, retention, Time::MAX);
+                clock.add_batch(now, timestamp, retention, Duration::ZERO, Time::MAX);
                 clock.record_deletes(Timestamp(0));
                 clock.record_read_timestamp(now, timestamp);
                 if request_steps.contains(&step) {

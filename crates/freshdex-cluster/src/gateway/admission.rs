@@ -52,6 +52,8 @@ pub(crate) struct Admission {
     is_exempt: bool,
     /// Whether it has reserved so much of a node's capacity that few such requests exist, and each causes a flush.
     pub(super) has_large_reservation: bool,
+    /// See [`freshdex_core::batch_header::BatchHeader::expiry_margin`].
+    pub(super) expiry_margin: Duration,
     _reservations: Vec<Reservation>,
 }
 
@@ -155,7 +157,9 @@ impl ForecastedParts<'_> {
                 demand.output_bytes += output_bytes;
                 // A standby that lacks the space is replaced instead.
                 if placement.owner == Some(node_id) {
-                    demand.disk_bytes += output_bytes.max(part.encoded.len() as u64);
+                    let flush_bytes =
+                        forecast.map_or(0, |forecast| forecast.cost.get_flush_bytes());
+                    demand.disk_bytes += flush_bytes.max(part.encoded.len() as u64);
                     let rows = forecast.iter().flat_map(|forecast| &forecast.rows);
                     (demand.rows)
                         .extend(rows.map(|(key, row)| ((index.index.id, key.clone()), *row)));
@@ -279,6 +283,7 @@ impl Gateway {
                 && output_bytes > compute_output_capacity(&self.config, 0) / MAX_BOUND_DIVISOR,
             costs: Vec::from_iter(request.forecasts.iter().map(|part| part.cost)),
             is_exempt: parts.iter().map(|part| part.operation_count).sum::<u32>() > 1,
+            expiry_margin: self.choose_expiry_margin(index),
             _reservations: reservations,
         })
     }

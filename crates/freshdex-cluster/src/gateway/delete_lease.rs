@@ -57,14 +57,36 @@ impl<'a> DeleteLease<'a> {
     }
 
     fn get_retention(&self) -> Duration {
-        let retention = self.index.definition.get_delete_retention();
-        retention.plain.min(retention.external)
+        get_shortest_retention(self.index)
     }
+}
+
+fn get_shortest_retention(index: &Index) -> Duration {
+    let retention = index.definition.get_delete_retention();
+    retention.plain.min(retention.external)
 }
 
 impl Gateway {
     /// Runs `wait`, and renews `lease` meanwhile. At least half of the lease remains after a success.
     pub(super) async fn run_with_lease(
+        &self,
+        lease: DeleteLease<'_>,
+        wait: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (index_id, send_time) = (lease.index.id, lease.send_time);
+        self.renew_until_ready(lease, wait).await?;
+        let (margins, now) = (&self.write_inbox.expiry_margins, self.runtime.get_time());
+        margins.record_write(index_id, now.saturating_sub(send_time), now);
+        Ok(())
+    }
+
+    /// Returns the margin for the next write to `index`, which at most doubles a retention.
+    pub(super) fn choose_expiry_margin(&self, index: &Index) -> Duration {
+        let margins = &self.write_inbox.expiry_margins;
+        (margins.get_margin(index.id, self.runtime.get_time())).min(get_shortest_retention(index))
+    }
+
+    async fn renew_until_ready(
         &self,
         mut lease: DeleteLease<'_>,
         wait: impl Future<Output = Result<()>>,
@@ -89,8 +111,8 @@ impl Gateway {
     /// Returns at once before the lease's renewal time.
     async fn renew_lease(&self, lease: &mut DeleteLease<'_>) -> Result<()> {
         while self.runtime.get_time() >= lease.renewal_time {
-            let request = self.retry_while_unavailable(|| self.request_lease(lease));
-            let timeout = self.config.query_timeout;
+            let timeout = self.config.write_timeout;
+            let request = self.retry_with_timeout(timeout, || self.request_lease(lease));
             let result = (self
                 .runtime
                 .run_with_timeout(timeout, request.boxed())

@@ -11,6 +11,7 @@ use freshdex_runtime::Time;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::expiry_margin::ExpiryMargins;
 use super::forecast::SmallRowShards;
 use super::write_request::WriteRequest;
 use crate::rpc::{Context, EventSink};
@@ -27,6 +28,7 @@ pub(super) struct WriteInbox {
     /// Bounds the postings of large requests to all indexes together, which the window of each index does not.
     pub expansion_permits: Semaphore,
     pub small_row_shards: SmallRowShards,
+    pub expiry_margins: ExpiryMargins,
 }
 
 #[derive(Default)]
@@ -42,6 +44,7 @@ impl WriteInbox {
             signal,
             expansion_permits: Semaphore::new(EXPANSION_PERMIT_COUNT as usize),
             small_row_shards: SmallRowShards::default(),
+            expiry_margins: ExpiryMargins::default(),
         }
     }
 

@@ -9,6 +9,7 @@ pub(crate) mod commit_confirmation;
 mod definition;
 pub(crate) mod delete_lease;
 mod expansion;
+pub(crate) mod expiry_margin;
 mod export;
 mod forecast;
 pub(crate) mod forwarding;

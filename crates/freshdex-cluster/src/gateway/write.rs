@@ -688,6 +688,9 @@ fn concatenate_operations(
 ) -> Vec<(ShardId, Payload)> {
     let header = BatchHeader {
         output_limit_mib,
+        expiry_margin: (requests.iter())
+            .map(|request| request.admission.expiry_margin)
+            .fold(Duration::ZERO, Ord::max),
         ..BatchHeader::new(&index.index.definition)
     };
     let mut parts: BTreeMap<_, (Vec<&Bytes>, Vec<BulkRange>, u32)> = BTreeMap::new();

@@ -45,7 +45,7 @@ pub(super) struct DiskUsage {
     pub free_bytes: u64,
     next_sample_time: Time,
     table_bytes: u64,
-    /// The size of memtables, which bounds that of their files.
+    /// An upper estimate of the memtables' files.
     pub unflushed_bytes: u64,
     unflushed_replica_count: u64,
     /// Reserved and not written yet.
@@ -188,7 +188,7 @@ impl DiskUsage {
         }
     }
 
-    /// A flush keeps a replica's files small, and replaces the size of its memtables by the smaller size of their files.
+    /// A flush keeps a replica's files small, and replaces the estimate of their size by the smaller real one.
     fn needs_flush(&self, unflushed_bytes: u64) -> bool {
         let threshold_bytes = self.get_throttle_bytes() / 2;
         unflushed_bytes > self.get_file_share_bytes() / 2
@@ -382,5 +382,44 @@ impl Drop for DiskShare {
             self.budget.usage.lock().last_closing_time = Some(self.budget.runtime.get_time());
         }
         self.replace_sizes(0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn lacking_bytes_include_reserved_and_overdrawn_space() {
+        // The free, pending, old and new MiB, and the expected result.
+        let cases = [
+            (10, 0, 0, 8, 0),
+            (10, 0, 0, 9, 1),
+            (10, 3, 4, 10, 1),
+            // Flushes have used a half of `UNUSED_BYTES`, so replacing files by ones of equal size does not fit.
+            (1, 0, 5, 5, 1),
+            (1, 0, 5, 4, 0),
+            (1, 3, 5, 4, 3),
+        ];
+        for (free_mib, pending_mib, old_mib, new_mib, expected_mib) in cases {
+            let usage = DiskUsage {
+                free_bytes: free_mib * MIB,
+                pending_bytes: pending_mib * MIB,
+                ..DiskUsage::default()
+            };
+            let lacking_bytes = usage.count_lacking_bytes(old_mib * MIB, new_mib * MIB);
+            assert_eq!(lacking_bytes, expected_mib * MIB, "{free_mib} MiB are free");
+        }
+    }
+
+    #[test]
+    fn unlimited_cache_lacks_no_bytes() {
+        let usage = DiskUsage {
+            free_bytes: u64::MAX,
+            ..DiskUsage::default()
+        };
+        assert_eq!(usage.count_lacking_bytes(MIB, 2 * MIB), 0);
     }
 }

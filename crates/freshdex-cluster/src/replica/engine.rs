@@ -383,7 +383,7 @@ impl Engine {
         let manifest = self.storage.get_manifest();
         let unflushed_bytes = match self.unflushed_log_bytes {
             0 => 0,
-            _ => self.statistics.tiers.memtable_bytes,
+            _ => self.statistics.flush_bytes,
         };
         let table_bytes = manifest.table.count_own_bytes();
         self.disk_share.set_sizes(table_bytes, unflushed_bytes);

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 pub use inputs::JobInputs;
 pub use job::Job;
 pub use output_limit::{OutputLimit, RewriteEstimate};
-pub(crate) use tiers::{Generation, Tiers, get_memtable_bytes};
+pub(crate) use tiers::{Generation, Tiers, estimate_flush_bytes, get_memtable_bytes};
 
 use crate::directory::CommitPoint;
 use crate::estimate::{FamilyState, Fractions};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
+use freshdex_text::TextSource;
 
 use super::JobPlanner;
 use crate::directory::CommitPoint;
@@ -61,5 +62,15 @@ pub(crate) fn get_memtable_bytes(memtable: &Source) -> u64 {
         0
     } else {
         memtable.get_size_bytes()
+    }
+}
+
+/// Returns an upper estimate of the file of `memtable`. Only new terms take several times less space there than in memory.
+pub(crate) fn estimate_flush_bytes(memtable: &Source) -> u64 {
+    match memtable {
+        Source::Text(TextSource::Memtable(text)) if text.get_entry_count() > 0 => {
+            text.estimate_file_bytes()
+        }
+        _ => get_memtable_bytes(memtable),
     }
 }

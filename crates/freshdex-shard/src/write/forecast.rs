@@ -48,6 +48,8 @@ const MAX_COMPARED_PATCH_COUNT: usize = 4;
 pub struct WriteCost {
     /// What they add to the memtables and the directory.
     pub output_bytes: u64,
+    /// The output, with the postings at their size in a file. See [`Self::get_flush_bytes`].
+    pub file_bytes: u64,
     /// Their time, as the number of bytes that the shard could write instead.
     pub work_bytes: u64,
     /// The sources and errors in their results.
@@ -68,8 +70,14 @@ impl WriteCost {
     pub fn from_output(output_bytes: u64) -> Self {
         Self {
             output_bytes,
+            file_bytes: output_bytes,
             ..Self::default()
         }
+    }
+
+    /// Returns the disk space that the flush of the output takes.
+    pub fn get_flush_bytes(self) -> u64 {
+        self.file_bytes.min(self.output_bytes)
     }
 
     pub(super) fn from_analysis(work: u64) -> Self {
@@ -95,6 +103,7 @@ impl WriteCost {
     fn to_maximum(self, other: Self) -> Self {
         Self {
             output_bytes: self.output_bytes.max(other.output_bytes),
+            file_bytes: self.file_bytes.max(other.file_bytes),
             work_bytes: self.work_bytes.max(other.work_bytes),
             result_bytes: self.result_bytes.max(other.result_bytes),
         }
@@ -114,6 +123,7 @@ impl Add for WriteCost {
     fn add(self, other: Self) -> Self {
         Self {
             output_bytes: self.output_bytes + other.output_bytes,
+            file_bytes: self.file_bytes + other.file_bytes,
             work_bytes: self.work_bytes + other.work_bytes,
             result_bytes: self.result_bytes + other.result_bytes,
         }
@@ -150,7 +160,8 @@ fn sum_costs<'a>(
         let allowance_bytes = compute_output_allowance(operation.count_logged_bytes());
         let mut cost = forecast_operation(index, &operation)?;
         cost.work_bytes = cost.work_bytes.saturating_sub(allowance_bytes);
-        cost.output_bytes += WriteCost::OUTPUT_BYTES_PER_OPERATION + operation.key.len() as u64;
+        let key_bytes = operation.key.len() as u64;
+        cost += WriteCost::from_output(WriteCost::OUTPUT_BYTES_PER_OPERATION + key_bytes);
         total += cost;
         if total.exceeds_limits(max_output_bytes) {
             break;

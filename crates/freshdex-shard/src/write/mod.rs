@@ -32,6 +32,7 @@ mod year_repair;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bumpalo::Bump;
 use freshdex_core::batch_header::BatchHeader;
@@ -100,6 +101,8 @@ struct Batch<'a> {
     context: BatchContext<'a>,
     lookahead: Lookahead<'a>,
     delete_retention: DeleteRetention,
+    /// See [`BatchHeader::expiry_margin`].
+    expiry_margin: Duration,
     /// Whether the batch was encoded with an earlier schema than the shard has.
     is_outdated: bool,
     /// See [`BatchHeader::output_limit_mib`].
@@ -226,6 +229,7 @@ impl ShardWriter {
                 delete_retention: context
                     .definition
                     .resolve_delete_retention(header.updated_delete_retention),
+                expiry_margin: header.expiry_margin,
                 arena: Bump::new(),
                 payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
                 child_edits: None,

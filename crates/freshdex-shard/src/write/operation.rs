@@ -1,5 +1,7 @@
 //! Applies one operation: decides it, chooses its evaluator and changes its row.
 
+use std::time::Duration;
+
 use freshdex_analysis::WORK_PER_TEXT_BYTE;
 use freshdex_core::operation::{
     Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
@@ -80,9 +82,9 @@ impl ShardWriter {
         let (amplification, logged_bytes) =
             (&self.shard.amplification, operation.count_logged_bytes());
         let cost = WriteCost {
-            output_bytes: self.rows.output_bytes - old_output_bytes,
             work_bytes: amplification.get_work_bytes() - old_work_bytes,
             result_bytes: measure_detail(&result) as u64,
+            ..WriteCost::from_output(self.rows.output_bytes - old_output_bytes)
         };
         amplification.record_output(logged_bytes, cost.output_bytes, batch.output_limit_bytes);
         batch.bulk_limits.record_operation(operation, cost);
@@ -259,7 +261,8 @@ impl ShardWriter {
         }
         self.rewind_year_repair(row_id, operation.semantics);
         if is_delete || existing_row_id.is_none() {
-            self.stage_delete_expiry(batch.delete_retention, operation, entry);
+            let (retention, margin) = (batch.delete_retention, batch.expiry_margin);
+            self.stage_delete_expiry(retention, margin, operation, entry);
         }
         self.rows
             .directory
@@ -320,6 +323,7 @@ impl ShardWriter {
     fn stage_delete_expiry(
         &mut self,
         retention: DeleteRetention,
+        margin: Duration,
         operation: &Operation<'_>,
         entry: EntryId,
     ) {
@@ -340,10 +344,11 @@ impl ShardWriter {
             Timestamp::ZERO
         };
         if operation.kind == OperationKind::Delete {
-            expiry = expiry.max(match operation.condition.is_external() {
-                true => get_expiry(retention.external),
-                false => plain_expiry,
-            });
+            let duration = match operation.condition.is_external() {
+                true => retention.external,
+                false => retention.plain,
+            };
+            expiry = expiry.max(get_expiry(duration.saturating_add(margin)));
             self.remembered_deletes
                 .insert((expiry, entry.version), entry.row_id);
         }

@@ -1,6 +1,7 @@
 //! Estimates what the values of fields add to the memtables, without adding them.
 
 use std::collections::BTreeSet;
+use std::ops::Add;
 
 use freshdex_analysis::{TextAnalyzer, Tokenizer, measure_work};
 use freshdex_core::operation::{SemanticsVersion, SourceValue};
@@ -48,39 +49,53 @@ impl ValueMeter {
         let Some(values) = values else {
             return WriteCost::from_work(MAX_FIELD_VALUE_BYTES as u64);
         };
-        let (output_bytes, work) = measure_work(|| {
+        let (cost, work) = measure_work(|| {
             (values.iter().filter(|(field_id, _)| is_selected(*field_id)))
                 .map(|(field_id, value)| self.measure_value(schema, *field_id, value))
-                .sum()
+                .fold(WriteCost::default(), WriteCost::add)
         });
-        WriteCost::from_output(output_bytes) + WriteCost::from_analysis(work.max(check_work))
+        cost + WriteCost::from_analysis(work.max(check_work))
     }
 
-    fn measure_value(&mut self, schema: &Schema, field_id: FieldId, value: &FieldValue<'_>) -> u64 {
+    fn measure_value(
+        &mut self,
+        schema: &Schema,
+        field_id: FieldId,
+        value: &FieldValue<'_>,
+    ) -> WriteCost {
         let field = schema.get_field(field_id);
-        match value {
+        WriteCost::from_output(match value {
             FieldValue::String(text) if matches!(field.kind, FieldKind::Text { .. }) => {
-                match field.is_indexed {
-                    true if self.omits_texts => self.measure_postings(schema, field_id, text),
-                    true => text.len() as u64 + self.measure_postings(schema, field_id, text),
-                    false => 0,
+                if field.is_indexed {
+                    let mut cost = self.measure_postings(schema, field_id, text);
+                    cost.output_bytes += if self.omits_texts {
+                        0
+                    } else {
+                        text.len() as u64
+                    };
+                    return cost;
                 }
+                0
             }
             FieldValue::Vector(vector) => vector.len() as u64,
             _ if field.get_child_role().is_some() => size_of::<i64>() as u64,
             _ if !field.is_attribute() => 0,
             FieldValue::String(keyword) => keyword.len() as u64 + ATTRIBUTE_VALUE_BYTES,
             FieldValue::Integer(_) | FieldValue::Float(_) => ATTRIBUTE_VALUE_BYTES,
-        }
+        })
     }
 
-    fn measure_postings(&mut self, schema: &Schema, field_id: FieldId, text: &str) -> u64 {
-        let mut output_bytes = 0;
+    fn measure_postings(&mut self, schema: &Schema, field_id: FieldId, text: &str) -> WriteCost {
+        let mut cost = WriteCost::default();
         let mut count_token = |term: &str| {
             let hash = xxh3_64_with_seed(term.as_bytes(), field_id.into());
-            output_bytes += TextMemtableWriter::OUTPUT_BYTES_PER_TOKEN;
+            cost.output_bytes += TextMemtableWriter::OUTPUT_BYTES_PER_TOKEN;
+            cost.file_bytes += TextMemtableWriter::FILE_BYTES_PER_TOKEN;
             if hash.is_multiple_of(TERM_SAMPLE_INTERVAL) && self.sampled_terms.insert(hash) {
-                output_bytes += TERM_SAMPLE_INTERVAL * TextMemtableWriter::count_term_bytes(term);
+                cost.output_bytes +=
+                    TERM_SAMPLE_INTERVAL * TextMemtableWriter::count_term_bytes(term);
+                cost.file_bytes +=
+                    TERM_SAMPLE_INTERVAL * TextMemtableWriter::count_term_file_bytes(term);
             }
         };
         match schema
@@ -98,7 +113,7 @@ impl ValueMeter {
                 stream.visit_terms(|_, word| count_token(word.text))
             })),
         }
-        output_bytes
+        cost
     }
 }
 

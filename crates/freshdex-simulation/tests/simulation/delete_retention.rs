@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
 use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::service::ShardOperations;
@@ -13,7 +14,7 @@ use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::snapshots::update_settings;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{SECOND, assert_seeds_pass};
 
@@ -316,4 +317,117 @@ fn known_issue_pause_of_a_gateway_with_a_stopped_clock_uses_up_the_retention() {
     let pause_gateway =
         |gateway: &NodeHandle, duration| gateway.process.pause_with_stopped_clock(duration);
     check_late_acknowledgement_with(6 * SECOND, Some(12 * SECOND), false, pause_gateway);
+}
+
+/// Writes another key through `gateway`, which logs the shard's steady time.
+async fn write_other_key(gateway: &NodeHandle) -> Result<()> {
+    let write = gateway.call_node(|node| async move {
+        let index = node.find_cached_index("changes").await?;
+        write_rows(&node, &index, OperationKind::Index, &["other"], &json!({})).await
+    });
+    Ok(write.await.context("the gateway was killed")??)
+}
+
+/// Returns the machine of the shard's owner, and a node that is neither that nor the coordinator.
+async fn find_owner_and_gateway(cluster: &Cluster) -> Result<(usize, NodeHandle)> {
+    let status = cluster.wait_until_green().await?;
+    let owner_name = status.shards[0].owner.as_ref();
+    let owner: usize = owner_name.context("a green shard has an owner")?.parse()?;
+    let coordinator: usize = status.coordinator.parse()?;
+    let gateway = (0..3).filter(|machine| ![owner, coordinator].contains(machine));
+    let gateway = gateway
+        .filter_map(|machine| cluster.find_node(machine))
+        .next();
+    Ok((owner, gateway.context("three nodes are running")?))
+}
+
+/// Kills `owner` after one more write, and checks that the delete, which was acknowledged just now, lasts for `retention`.
+async fn check_retention_after_takeover(
+    cluster: &Cluster,
+    (owner, gateway): (usize, &NodeHandle),
+    retention: Duration,
+) -> Result<()> {
+    // The successor can count a second, and its clock rate is wrong by up to 2.3%.
+    let probe_time = Instant::now() + retention * 9 / 10;
+    write_other_key(gateway).await?;
+    cluster.kill_node(owner);
+    cluster.start_node(owner);
+    sleep_until(probe_time).await;
+    let status = write_version(cluster, OperationKind::Index, 5).await?;
+    ensure!(
+        status == OperationStatus::VersionConflict,
+        "forgotten delete: {status:?}"
+    );
+    Ok(())
+}
+
+/// The first write gives the delete a margin, so the owner's clock runs while the delete waits.
+#[test]
+fn slow_delete_with_a_margin_outlasts_a_takeover() {
+    const SHORT_RETENTION: Duration = Duration::from_secs(20);
+    assert_seeds_pass(3, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            create_index(&cluster, SHORT_RETENTION).await?;
+            sleep(5 * SECOND).await;
+            let (owner, gateway) = find_owner_and_gateway(&cluster).await?;
+            let hold_segments = || {
+                cluster.store.add_rule(8 * SECOND, |request| {
+                    (request.object_kind == ObjectKind::Segment).then_some(StoreFault::Hold)
+                })
+            };
+            hold_segments();
+            write_other_key(&gateway).await?;
+            hold_segments();
+            let status = send_version(&gateway, OperationKind::Delete, 10).await;
+            status.context("incomplete schedule: the delete has failed")?;
+            check_retention_after_takeover(&cluster, (owner, &gateway), SHORT_RETENTION).await
+        })
+    });
+}
+
+/// Delays the acknowledgement of a delete by a pause of its gateway, and then kills the shard's owner if `kills_owner`.
+fn check_paused_gateway(config: NodeConfig, kills_owner: bool) {
+    const SHORT_RETENTION: Duration = Duration::from_secs(30);
+    assert_seeds_pass(2, |seed| {
+        let config = config.clone();
+        run_simulation(seed, async move |random| {
+            let cluster = Cluster::start(random, config, 3);
+            create_index(&cluster, SHORT_RETENTION).await?;
+            sleep(5 * SECOND).await;
+            let (owner, gateway) = find_owner_and_gateway(&cluster).await?;
+            cluster.store.add_rule(SECOND / 2, |request| {
+                (request.object_kind == ObjectKind::Lease).then_some(StoreFault::Hold)
+            });
+            let delete = tokio::spawn(send_version(&gateway, OperationKind::Delete, 10));
+            sleep(SECOND * 2 / 5).await;
+            ensure!(
+                !delete.is_finished(),
+                "incomplete schedule: the fault did not delay the delete"
+            );
+            gateway.process.pause_process(12 * SECOND);
+            delete.await?.context("the delete has failed")?;
+            if kills_owner {
+                let owner_node = cluster.find_node(owner).context("the owner is running")?;
+                check_retention_after_takeover(&cluster, (owner, &owner_node), SHORT_RETENTION)
+                    .await?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn lease_outlasts_the_query_timeout() {
+    let config = NodeConfig {
+        query_timeout: Duration::from_micros(100),
+        ..create_node_config()
+    };
+    check_paused_gateway(config, false);
+}
+
+#[test]
+#[should_panic(expected = "forgotten delete")]
+fn known_issue_successor_counts_the_pause_of_a_gateway() {
+    check_paused_gateway(create_node_config(), true);
 }

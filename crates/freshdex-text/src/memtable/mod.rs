@@ -29,6 +29,10 @@ use crate::term::Term;
 use crate::vocabulary::VocabularyLink;
 
 const INITIAL_SLOT_COUNT: usize = 4;
+/// The footer, and the padding after the last list.
+const FILE_OVERHEAD_BYTES: u64 = 256;
+/// An entry and its token count.
+const FILE_BYTES_PER_ENTRY: u64 = 17;
 
 #[derive(Default)]
 struct EntryRecord {
@@ -56,6 +60,8 @@ pub struct TextMemtable {
     terms: PagedArray<Slot, 4>,
     /// Its release store publishes the elements of `terms` below it.
     term_count: AtomicU32,
+    /// The total length of the terms that do not fit a slot.
+    long_term_bytes: AtomicU64,
     pub(crate) vocabulary_link: VocabularyLink,
     arena: Arena,
 }
@@ -72,6 +78,7 @@ impl TextMemtable {
             term_table: ArcSwap::from_pointee(TermTable::new(INITIAL_SLOT_COUNT)),
             terms: PagedArray::new(),
             term_count: AtomicU32::new(0),
+            long_term_bytes: AtomicU64::new(0),
             vocabulary_link: VocabularyLink::default(),
             arena: Arena::new(),
         }
@@ -91,6 +98,18 @@ impl TextMemtable {
             + self.terms.get_size_bytes()
             + self.arena.get_size_bytes();
         (size_of::<Self>() + entries_size_bytes + terms_size_bytes) as u64
+    }
+
+    /// Returns the size of the segment that a flush writes, or more.
+    pub fn estimate_file_bytes(&self) -> u64 {
+        let entry_count = self.get_entry_count();
+        let file_bytes = FILE_OVERHEAD_BYTES
+            + u64::from(entry_count) * FILE_BYTES_PER_ENTRY
+            + u64::from(self.term_count.load(Relaxed)) * TextMemtableWriter::FILE_BYTES_PER_TERM
+            + self.long_term_bytes.load(Relaxed)
+            + self.get_statistics(entry_count).token_count
+                * TextMemtableWriter::FILE_BYTES_PER_TOKEN;
+        file_bytes.min(self.get_size_bytes())
     }
 
     #[inline]

@@ -51,6 +51,10 @@ impl TextMemtableWriter {
     /// The weights of [`Self::count_output_bytes`].
     pub const OUTPUT_BYTES_PER_TERM: u64 = 64;
     pub const OUTPUT_BYTES_PER_TOKEN: u64 = 4;
+    /// The record of a term that fits a slot, and its part of the dictionary.
+    pub(super) const FILE_BYTES_PER_TERM: u64 = 28;
+    /// A posting of a sparse list with one large position.
+    pub const FILE_BYTES_PER_TOKEN: u64 = 9;
 
     pub fn new(indexing: impl Into<TextIndexing>) -> Self {
         let memtable = Arc::new(TextMemtable::new());
@@ -86,6 +90,11 @@ impl TextMemtableWriter {
     pub fn count_term_bytes(term: &str) -> u64 {
         let is_long = TermKey::new(term.as_bytes(), 0).is_long();
         Self::OUTPUT_BYTES_PER_TERM + if is_long { term.len() as u64 } else { 0 }
+    }
+
+    /// Returns what a new `term` adds to [`TextMemtable::estimate_file_bytes`].
+    pub fn count_term_file_bytes(term: &str) -> u64 {
+        Self::count_term_bytes(term) - Self::OUTPUT_BYTES_PER_TERM + Self::FILE_BYTES_PER_TERM
     }
 
     /// Indexes the `values` of one entry, and returns its totals. Its version must exceed that of every earlier entry.
@@ -128,6 +137,7 @@ impl TextMemtableWriter {
         }
         // Allocates the group, so that the memtable's size does not depend on its readers.
         self.memtable.get_removal_group(ordinal / GROUP_LENGTH);
+        (self.memtable.long_term_bytes).store(self.long_term_bytes, Relaxed);
         self.memtable
             .term_count
             .store(self.term_count as u32, Release);

@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod dead_entries;
+mod file_size;
 mod model;
 mod vocabulary;
 

@@ -1,9 +1,9 @@
-"""A bulk reserves as much disk space as its memtables take, which is a multiple of its files."""
+"""A bulk reserves the disk space of its files, which its memtables can exceed several times."""
 
 import random
 
 from cluster_harness import ClusterTest
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 from servers import Json
 
 ROW_COUNT = 3000
@@ -31,6 +31,5 @@ class DiskDemandTest(ClusterTest):
     def test_rows_of_six_bulks_fit_an_empty_cache(self) -> None:
         self.check_rows(ROW_COUNT // 6)
 
-    @expect_failure
     def test_rows_of_one_bulk_fit_an_empty_cache(self) -> None:
         self.check_rows(ROW_COUNT)

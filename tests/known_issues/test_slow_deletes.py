@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster_harness import ClusterTest, load_concurrent_tests, poll_result
-from expected_failure import check_promise, expect_failure
+from expected_failure import check_promise
 
 load_tests = load_concurrent_tests
 
@@ -41,7 +41,6 @@ class SlowDeleteTest(ClusterTest):
             finally:
                 is_stopped.set()
 
-    @expect_failure
     def test_delete_expires_beside_slow_deletes(self) -> None:
         check_promise(self.expires_in_time("DELETE"), True)
 
