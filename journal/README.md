@@ -65,6 +65,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [write-path-cost](write-path-cost.md) | Apply, files and fetch by stage; pinned and retired copies; stored token counts |
 | [live-data](live-data.md) | Sparse fields, tables that shrink, and a deadline for deleted values |
 | [delete-expiry](delete-expiry.md) | A clock for deletes that does not jump |
+| [lease-models](lease-models.md) | Exhaustive models of the leases of deletes and the reservations of bulks |
 | [liveness](liveness.md) | A directory check or cached bitmaps, to tell live entries from dead ones |
 | [merge-policy](merge-policy.md) | Which files merge, and when |
 | [file-bytes](file-bytes.md) | Halving the bytes that flushes and merges write |

@@ -14,3 +14,10 @@
   - Never ending the exemption turns the partial bulk into a crash at each replay.
   - A check before the vote must treat every write to a script's row as a conflict, since a script's worst case is 8 MiB per run. Bulks of counters on hot rows would then abort each other indefinitely.
   - Keeping only a row's last version of each batch in the memtables bounds repeated changes of one row, but not scripts on many rows.
+- **The missing rule:** no write may reach a bulk's rows between its forecast and its apply, and only the owner's prepare sees all writes. In a [model](../../lease-models.md#reservations-of-bulks), two checks there suffice, also across a takeover:
+  the bulk is refused if one of its rows has changed or has a pending write, and each write to those rows is refused while the bulk is pending. Either check alone, or a forecast that waits for the pending prepares, does not.
+  That is a lock per row, and was not built. The control loop would have to decode the keys of each prepare, a refusal aborts all requests of its batch, and bulks of scripts on a hot row would commit one at a time.
+- **Failed attempts:** both were built, and run on a node of 1 GiB, where a write in flight sets the flag of 1,500 scripts that append to a row of 1 MiB. Without them, 260 items are applied and 1,240 get 429.
+  - *An exemption that never ends.* The node exceeded its memory and was killed, and again in the replay after its restart.
+  - *A forecast that charges each script with a rewrite of its row, whatever branch it takes.* That bulk got 413 as a whole. But so did 3,000 increments of a counter in a row of 200 KiB on an idle node, which otherwise succeed.
+    And a bulk of 600 scripts that build 1 MiB from a small row once the flag is set was still torn, after 261 items.
