@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::args::ApiArgs;
 use crate::budget::create_budget;
 use crate::error::ApiError;
+use crate::index_permission::IndexPermission;
 use crate::protocol::{Connection, RequestHead};
 
 /// Parsing this many bytes of the reference mix takes about 0.1 ms; see `journal/request-parsing.md`.
@@ -167,8 +168,10 @@ async fn run_on_worker<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
     let permit = permits.clone().acquire_owned().await;
-    // The work inherits its caller's panic policy.
+    // The work inherits its caller's panic policy and permission.
     let is_query = is_panic_contained();
+    let permission = IndexPermission::get_current();
+    let work = move || permission.run_work(work);
     let run_work = move || {
         // The thread continues if its caller is cancelled, so it holds the permit.
         let _permit = permit;

@@ -39,6 +39,11 @@ impl IndexPermission {
         PERMISSION.scope(self, future)
     }
 
+    /// Makes this the current permission while `work` runs on another thread.
+    pub fn run_work<T>(self, work: impl FnOnce() -> T) -> T {
+        PERMISSION.sync_scope(self, work)
+    }
+
     pub fn is_restricted(&self) -> bool {
         self.0.is_some()
     }
