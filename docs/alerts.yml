@@ -64,17 +64,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Write p99 is {{ $value | humanizeDuration }}"
-          action: A write waits for one PUT. Check the object store's latency, then the nodes' CPU.
+          action: A write waits for one PUT and one GET. Check the object store's latency, then the nodes' CPU.
 
       - alert: FreshdexSearchLatencyHigh
+        # A read waits for a GET of the store. With --trust-voters, 0.02 is a suitable threshold.
         expr: >
           histogram_quantile(0.99, sum by (class, le)
-            (rate(freshdex_request_duration_seconds_bucket{class=~"get|filter|keyword|vector"}[5m]))) > 0.02
+            (rate(freshdex_request_duration_seconds_bucket{class=~"get|filter|keyword|vector"}[5m]))) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.class }} p99 is {{ $value | humanizeDuration }}"
-          action: Check CPU, merge lag, and whether freshdex_paged_file_bytes is above zero.
+          action: Check the object store's latency, CPU, merge lag, and whether freshdex_paged_file_bytes is above zero.
 
       - alert: FreshdexMergeLagHigh
         # Per shard, because the lag of a quiet shard rises to 5 minutes before each flush, and shards flush at different times.
