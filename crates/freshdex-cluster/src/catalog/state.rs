@@ -256,6 +256,19 @@ impl ClusterState {
             .find(|state| state.index.definition.name == name)
     }
 
+    /// Returns the index called `name`, or the indexes that have it as an alias.
+    pub(crate) fn list_indexes_with_name(&self, name: &str) -> impl Iterator<Item = IndexId> {
+        self.list_visible_indexes()
+            .filter(move |state| {
+                state
+                    .index
+                    .definition
+                    .list_names()
+                    .any(|other| other == name)
+            })
+            .map(|state| state.index.id)
+    }
+
     pub(crate) fn find_definition_version(&self, index_id: IndexId) -> Option<u64> {
         Some(self.indexes.get(&index_id)?.index.definition.version)
     }

@@ -36,8 +36,9 @@ impl Coordinator {
         }
         if !is_successor {
             let definition = self.state.indexes[&index_id].index.definition.clone();
-            let now = self.clock_timestamp;
-            self.record_name_reuse(&definition.name, |_| now);
+            for name in definition.list_names() {
+                self.record_new_name(index_id, name);
+            }
         }
         self.apply_history_retention(index_id);
         if !is_successor && self.state.retention.find_window(index_id).is_some() {
@@ -55,7 +56,31 @@ impl Coordinator {
             }
             self.prune_retention();
         }
+        self.record_alias_changes(index_id, &previous);
         self.record_replaced_definition(index_id, previous);
+    }
+
+    /// An alias reuses a name like an index. A removed one has no record if it precedes the window's end or version 5.
+    fn record_alias_changes(&mut self, index_id: IndexId, previous: &IndexDefinition) {
+        let current = self.state.indexes[&index_id].index.definition.clone();
+        for name in current.aliases.keys().chain(previous.aliases.keys()) {
+            if !previous.aliases.contains_key(name) {
+                self.record_new_name(index_id, name);
+            } else if !current.aliases.contains_key(name) {
+                self.record_name_reuse(name, |end| end);
+            }
+        }
+    }
+
+    /// If another index has `name` too, it has had it since an unknown time.
+    fn record_new_name(&mut self, index_id: IndexId, name: &str) {
+        let now = self.clock_timestamp;
+        let is_ended =
+            |(_, window): (_, &Window)| window.index_name == name && window.end.is_some();
+        if self.state.retention.list_windows().any(is_ended) {
+            let is_shared = (self.state.list_indexes_with_name(name)).any(|id| id != index_id);
+            self.record_name_reuse(name, |end| if is_shared { end } else { now });
+        }
     }
 
     /// Adds, resizes or removes the windows of an index and of its ancestors.
@@ -129,7 +154,7 @@ impl Coordinator {
         self.state.get_cluster_version() >= ClusterVersion::V5
     }
 
-    /// Records in each ended window of `index_name` without such a record when another index got that name.
+    /// Records in each ended window of `index_name` without such a record when another index or an alias got that name.
     fn record_name_reuse(
         &mut self,
         index_name: &str,
@@ -204,7 +229,9 @@ impl Coordinator {
         );
         self.record_deleted_token(creation_token);
         // The creation of an index below cluster version 5 has left no record.
-        self.record_name_reuse(&definition.name, |end| end);
+        for name in definition.list_names() {
+            self.record_name_reuse(name, |end| end);
+        }
         self.fail_snapshots_of_index(index_id, &definition.name);
         let needs_flush = (self.state.retention.find_window(index_id))
             .is_some_and(|window| window.pending_revision.is_none() && window.end.is_none());

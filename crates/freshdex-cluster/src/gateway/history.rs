@@ -90,14 +90,15 @@ fn find_source(state: &ClusterState, name: &str, time_millis: i64) -> Result<(In
     let timeline = state.retention.create_timeline();
     let timestamp = (timeline.convert_to_timestamp(time_millis.max(0) as u64 * 1000))
         .map_err(|nearest| create_ambiguity_error(time_millis, nearest))?;
+    let is_name_in_use = state.list_indexes_with_name(name).next().is_some();
     if let Some((index_id, window)) = windows.iter().rfind(|(_, other)| other.start <= timestamp) {
         match window.end.filter(|end| *end <= timestamp) {
             None => return Ok((*index_id, timestamp)),
-            // A later index of that name may have existed without a history.
+            // An alias, or a later index without a history, may have had that name.
             Some(end)
                 if timestamp.duration_since(end) > CLOCK_TOLERANCE
                     && (window.name_reuse_timestamp)
-                        .map_or(state.find_index(name).is_some(), |reuse| reuse <= timestamp) => {}
+                        .map_or(is_name_in_use, |reuse| reuse <= timestamp) => {}
             Some(_) => return Ok((*index_id, Timestamp::MAX)),
         }
     }
