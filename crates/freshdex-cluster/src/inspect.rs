@@ -79,7 +79,7 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
             .map(|member| member.name.clone())
             .collect(),
         indexes: state.list_visible_indexes().map(create_inspector).collect(),
-        retired_indexes: RetiredIndexInspector::list_inspectors(store, &state),
+        retired_indexes: RetiredIndexInspector::list_inspectors(store, &state, create_inspector),
     })
 }
 
@@ -169,9 +169,9 @@ impl IndexInspector {
 
     /// The coordinator deletes the objects of an index only after the stored state has stopped showing it.
     async fn is_index_removed(&self) -> bool {
-        let is_other_index = |other: &Self| other.state.index.id != self.state.index.id;
-        let catalog = inspect_catalog(&self.store).await;
-        catalog.is_ok_and(|catalog| catalog.indexes.iter().all(is_other_index))
+        let has_changed = |current: &IndexState| current.is_hidden() != self.state.is_hidden();
+        let state = read_cluster_state(&self.store).await;
+        state.is_ok_and(|state| (state.indexes.get(&self.state.index.id)).is_none_or(has_changed))
     }
 
     async fn describe_log(

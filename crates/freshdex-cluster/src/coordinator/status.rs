@@ -35,6 +35,20 @@ impl Coordinator {
         })
     }
 
+    /// Returns the reason for health while a deleted index cannot add its last writes to its history.
+    fn describe_failed_deletion(&self) -> Option<String> {
+        let indexes = self.state.indexes.values();
+        let mut deleted_indexes = indexes.filter(|state| state.index.definition.is_deleted);
+        deleted_indexes.find_map(|state| {
+            let failure = (state.list_placements())
+                .find_map(|(key, placement)| self.find_failure(key, placement.owner))?;
+            let name = &state.index.definition.name;
+            Some(format!(
+                "the history of the deleted index [{name}] lacks its last writes; repair it, or send DELETE /_freshdex/history/{name}: {failure}"
+            ))
+        })
+    }
+
     pub(super) fn get_status(&self, context: &Context) -> ClusterStatus {
         let mut shards = Vec::new();
         for index in self.state.list_visible_indexes() {
@@ -53,14 +67,16 @@ impl Coordinator {
             .map(|member| member.name.clone())
             .collect();
         nodes.sort();
+        let reason = self.describe_failed_deletion();
         ClusterStatus {
             health: shards
                 .iter()
                 .map(|shard| shard.health)
+                .chain(reason.as_ref().map(|_| Health::Yellow))
                 .min()
                 .unwrap_or(Health::Green),
             coordinator: self.get_member_name(self.state.coordinator),
-            reason: None,
+            reason,
             term: self.state.term,
             cluster_version: self.renewal.get_durable().state.cluster_version,
             nodes,

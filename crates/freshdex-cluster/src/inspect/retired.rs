@@ -6,8 +6,8 @@ use freshdex_core::ShardId;
 use freshdex_core::service::IndexId;
 use freshdex_wal::Store;
 
-use super::{MAX_ATTEMPT_COUNT, ShardInspection, read_cluster_state};
-use crate::catalog::{ClusterState, ShardKey};
+use super::{IndexInspector, MAX_ATTEMPT_COUNT, ShardInspection, read_cluster_state};
+use crate::catalog::{ClusterState, IndexState, ShardKey};
 use crate::replica::storage::dependents::read_retained_manifest;
 
 pub struct RetiredIndexInspector {
@@ -17,6 +17,8 @@ pub struct RetiredIndexInspector {
     pub shard_count: u32,
     store: Store,
     state: Arc<ClusterState>,
+    /// Set until the owners have flushed the last writes, which only the logs have.
+    log_inspector: Option<IndexInspector>,
 }
 
 /// Includes a deleted index whose owners have yet to flush.
@@ -30,7 +32,11 @@ fn is_restorable(state: &ClusterState, index_id: IndexId) -> bool {
 }
 
 impl RetiredIndexInspector {
-    pub(super) fn list_inspectors(store: &Store, state: &Arc<ClusterState>) -> Vec<Self> {
+    pub(super) fn list_inspectors(
+        store: &Store,
+        state: &Arc<ClusterState>,
+        create_inspector: impl Fn(&IndexState) -> IndexInspector,
+    ) -> Vec<Self> {
         let indexes = state.retention.indexes.iter();
         (indexes.filter(|(id, _)| is_retired(state, **id) && is_restorable(state, **id)))
             .map(|(&id, index)| {
@@ -43,6 +49,7 @@ impl RetiredIndexInspector {
                     shard_count: index.shard_count,
                     store: store.clone(),
                     state: state.clone(),
+                    log_inspector: state.indexes.get(&id).map(&create_inspector),
                 }
             })
             .collect()
@@ -50,6 +57,12 @@ impl RetiredIndexInspector {
 
     /// Downloads the table files and the history only if `reads_files`, and otherwise checks that they are listed.
     pub async fn inspect_shard(&self, shard_id: ShardId, reads_files: bool) -> ShardInspection {
+        if let Some(inspector) = &self.log_inspector {
+            let inspection = inspector.inspect_shard(shard_id, reads_files).await;
+            if !inspection.is_index_removed {
+                return inspection;
+            }
+        }
         let key = ShardKey {
             index_id: self.id,
             shard_id,
