@@ -407,7 +407,9 @@ impl Client {
                 return apply_request(&mut Bucket::default(), path);
             }
             Some(StoreFault::NotFound) => {
-                record_loss(&path);
+                if matches!(method, Method::Get | Method::List) {
+                    record_loss(&path);
+                }
                 sleep(latency).await;
                 let source = "404".into();
                 // The client reports the 404 of a PUT with `If-Match` as a failed precondition.
