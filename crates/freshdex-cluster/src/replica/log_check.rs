@@ -130,6 +130,13 @@ impl LogRequirements {
         let listing = list_log(store, &directory, start, ends).await;
         // This includes a shard whose owner still runs, because that owner keeps its part of the lost batches.
         let last_position = manifest.find_stored_position(positions.find_position(key, &manifest));
+        let flushed_through = Some(manifest.table.get_flushed_timestamp())
+            .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp());
+        // After a flush, the replay point is a stored prepare. The shard's own takeover may not have noticed its loss yet.
+        let flushed_position = flushed_through
+            .filter(|_| manifest.log_pool.is_none())
+            .map(|_| start);
+        let last_position = last_position.max(flushed_position);
         let has_marker = find_repair_marker(&listing.objects).is_some();
         let needs_repair = has_marker || listing.ends_before(last_position);
         let has_running_owner = !has_marker
@@ -167,9 +174,7 @@ impl LogRequirements {
                 [(key.shard_id, manifest.sealed_timestamps.clone())].into(),
             ),
             has_operations,
-            flushed_through: Some(manifest.table.get_flushed_timestamp())
-                .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
-                .unwrap_or_default(),
+            flushed_through: flushed_through.unwrap_or_default(),
         })
     }
 
