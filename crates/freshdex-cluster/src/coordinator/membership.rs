@@ -109,6 +109,13 @@ impl Membership {
         self.cluster_size
     }
 
+    /// Counts a lost node for as long as it counts toward a quorum. A minority that has taken over has a smaller size.
+    pub(super) fn count_expected_nodes(&self, now: Time) -> usize {
+        let failures = (self.losses.list_losses(now))
+            .filter(|(_, loss)| !loss.is_planned && now < loss.time + CLUSTER_SIZE_RETENTION);
+        self.cluster_size.max(failures.count())
+    }
+
     /// Returns the size for a lease record that names `stored_state`. A successor subtracts each drain that this state
     /// lacks, so the size still includes those nodes.
     pub(super) fn get_stored_cluster_size(&self, now: Time, stored_state: &ClusterState) -> usize {

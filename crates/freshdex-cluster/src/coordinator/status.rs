@@ -253,8 +253,13 @@ impl Coordinator {
 
     fn count_desired_replicas(&self, index: &IndexState) -> usize {
         let node_count = self.state.members.len() - self.state.draining.len();
-        // A lost node counts for as long as it counts toward a quorum.
-        get_desired_replica_count(index, node_count.max(self.membership.get_cluster_size()))
+        get_desired_replica_count(
+            index,
+            node_count.max(
+                self.membership
+                    .count_expected_nodes(self.last_planning_time),
+            ),
+        )
     }
 
     fn get_member_name(&self, node_id: NodeId) -> String {
