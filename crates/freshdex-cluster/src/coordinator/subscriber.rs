@@ -125,10 +125,14 @@ impl Subscriber {
         for index_id in removed_ids {
             indexes.remove_mut(&index_id);
             context.publications.remove(&index_id);
+            context.served_index_ids.remove(&index_id);
         }
         for (index_id, received) in publication.indexes.list_changes(self.publication.id) {
             indexes.insert_mut(index_id, received);
             self.unconfirmed_ids.insert(index_id);
+            if received.read_timestamp > Timestamp::ZERO {
+                context.served_index_ids.insert(index_id);
+            }
             let known = context.publications.entry(index_id).or_default();
             // A new coordinator serves no read until the idle shards have passed its predecessor's timestamps too.
             let highest_prepare_timestamp = received

@@ -137,7 +137,11 @@ impl OpenReplica {
                 inherited_through: engine.storage.get_manifest().get_inherited_timestamp(),
             },
             log_position: engine.storage.position_marker.get_table_position(),
-            is_in_sync: engine.is_in_sync(context),
+            // A failed coordinator can have acknowledged writes whose publication this node has missed.
+            is_in_sync: engine.is_in_sync(context)
+                && context
+                    .served_index_ids
+                    .contains(&engine.events.key.index_id),
         }
     }
 }

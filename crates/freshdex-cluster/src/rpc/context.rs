@@ -57,6 +57,8 @@ pub(crate) struct Context {
     pub state: Arc<ClusterState>,
     joins: BTreeMap<NodeId, Join>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
+    /// The indexes for which the coordinator of the current term has published a read timestamp.
+    pub served_index_ids: BTreeSet<IndexId>,
     /// As last published by a coordinator.
     pub unhealthy_nodes: BTreeSet<NodeId>,
     /// The members that have refused a connection and sent no control message since, with that time on the lease clock.
@@ -102,6 +104,7 @@ impl Context {
             state: Arc::default(),
             joins: BTreeMap::new(),
             publications: BTreeMap::new(),
+            served_index_ids: BTreeSet::new(),
             unhealthy_nodes: BTreeSet::new(),
             refusal_times: BTreeMap::new(),
             pool_losses: BTreeMap::new(),
@@ -332,6 +335,9 @@ impl Context {
         {
             self.endpoint.catalog_signal.notify_one();
             self.endpoint.index_watches.update_watches(&state);
+        }
+        if previous.term != state.term {
+            self.served_index_ids.clear();
         }
         self.joins
             .retain(|node_id, _| state.members.contains_key(node_id));
