@@ -6,6 +6,8 @@ from servers import Json
 from test_read_memory import MemoryTestCase
 
 REQUEST_COUNT = 24
+# Whether one round exceeds the memory depends on how its requests overlap.
+ROUND_COUNT = 40
 USER_IDS = [f"{number:036}" for number in range(65_000)]
 
 
@@ -44,15 +46,21 @@ class ConcurrentSearchTest(MemoryTestCase):
 
     def test_rescored_top_hits_fit_memory(self) -> None:
         rescore = {"window_size": 1000, "query": {"rescore_query": {"term": {"brand": "1"}}}}
-        self.check_concurrent_searches(self.create_top_hits() | {"rescore": rescore}, round_count=3)
+        self.check_concurrent_searches(self.create_top_hits() | {"rescore": rescore}, round_count=ROUND_COUNT)
         self.require_success("POST", "/shop/_search", self.create_top_hits() | {"rescore": rescore})
 
     def test_named_clauses_fit_memory(self) -> None:
         clauses = [{"match_all": {"_name": str(number)}} for number in range(1000)]
         body = {"size": 10_000, "_source": False, "query": {"bool": {"should": clauses}}}
-        self.check_concurrent_searches(body, round_count=6)
+        self.check_concurrent_searches(body, round_count=ROUND_COUNT)
 
-    def test_collapsed_groups_of_large_query_fit_memory(self) -> None:
+    def check_collapsed_groups(self, group_count: int, round_count: int) -> None:
         query = {"bool": {"should": [{"match_all": {}}, {"terms": {"brand": USER_IDS}}]}}
         collapse = {"field": "brand", "inner_hits": {"name": "rows"}}
-        self.check_concurrent_searches({"size": 16, "query": query, "collapse": collapse}, round_count=4)
+        self.check_concurrent_searches({"size": group_count, "query": query, "collapse": collapse}, round_count)
+
+    def test_collapsed_groups_of_large_query_fit_memory(self) -> None:
+        self.check_collapsed_groups(16, round_count=ROUND_COUNT)
+
+    def test_all_collapsed_groups_of_large_query_fit_memory(self) -> None:
+        self.check_collapsed_groups(200, round_count=1)

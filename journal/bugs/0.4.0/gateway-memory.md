@@ -11,5 +11,5 @@
   - A meter around each poll of the search. The named clauses exceeded the memory within a few rounds.
   - The largest block as the margin. 65,001 small vectors double in one step too, so the margin is the largest step, and `cumulative_sum` checks per bucket.
   - A monitor that samples every 5 ms while reads are large. Its current sleep of 100 ms was enough for the first round to exceed the memory.
-- **Test:** `tests/known_issues/test_gateway_memory.py`. Its concurrent searches peak at 409-428 MiB. They run 3-6 rounds, and without the fix each test exceeded the memory in all of 2 or 3 runs.
+- **Test:** `tests/known_issues/test_gateway_memory.py`. Its concurrent searches peak at 409-428 MiB. They run 40 rounds, the collapse with 16 groups, and once more with 200: 40 such rounds had neither ended nor exceeded the memory after 17 minutes on a busy machine. Without the fix, 3-6 rounds exceeded it in all of 2 or 3 runs.
 - **Cost:** of 24 concurrent searches that take 50-100 MB each, a node of 512 MiB answers 1-17. A request allocates an account, and a check updates it atomically; neither was timed. The searches' budget no longer exempts bytes, so on a heap above 90% each read above 8 MiB gets 429.

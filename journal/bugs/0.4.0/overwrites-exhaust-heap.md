@@ -8,3 +8,4 @@
 - **Failed attempt:** `MIMALLOC_PURGE_DELAY=0` passed the test once, with a heap of up to 407 MiB against the limit of 410. Discarding only blocks above 64 KiB left 15-20 MiB more resident than the fix.
 - **Test:** `test_overwrites_fit_512_mib` in `test_overwrite_memory.py`, which got 429 before.
 - **Cost:** in that state, a system call per such block, and page faults when it is reused. It was not timed on an idle machine. The test's load took 47-55 s on a busy one, where the build without the fix was refused after 79 s.
+  Concurrent searches that keep such a heap full took a quarter of their CPU time in the kernel; a release build without the fix took a sixth.

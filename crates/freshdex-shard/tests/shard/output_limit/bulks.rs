@@ -135,7 +135,7 @@ fn cheap_changes_of_large_rows_have_a_small_forecast() {
     let max_output_bytes = WRITE_COUNT as u64 * (1 << 10);
     let cost = forecast_writes(&shard, &prices);
     assert!(
-        cost.output_bytes < max_output_bytes && cost.work_bytes == 0,
+        cost.output_bytes < max_output_bytes && cost.work_bytes == 0 && cost.result_bytes == 0,
         "{cost:?}"
     );
     let scripts = Vec::from_iter(prices.into_iter().map(|write| Write {
