@@ -153,6 +153,89 @@ def list_cross_field_requests() -> Iterator[Request]:
     yield from list_index_requests({"title": "text", "brand": "text"}, rows, [{"query": query}])
 
 
+def list_query_analyzer_requests() -> Iterator[Request]:
+    """The `analyzer` of a query applies to every type, and `cross_fields` groups fields by the names of analyzers."""
+    properties = {
+        "title": {"type": "text", "analyzer": "whitespace", "search_analyzer": "standard"},
+        "brand": {"type": "text", "analyzer": "standard"},
+        "summary": "text",
+        "color": "keyword",
+        "size": "integer",
+        "sale": "boolean",
+        "address": "ip",
+    }
+    values: list[Json] = [
+        ("shoe", "acme", "warm", "red", 42, True, "10.0.0.1"),
+        ("red shoe", "best", "acme", "blue", 40, False, "10.0.0.2"),
+        ("salt & pepper", "acme", "shoe", "42", 7, False),
+        ("hat", "shoe acme"),
+    ]
+    rows = [dict(zip(properties, row, strict=False)) for row in values]
+    queries: list[Json] = []
+    for fields in itertools.combinations(["title", "brand", "summary"], 2):
+        queries.append({"multi_match": {"query": "acme shoe", "fields": fields, "type": "cross_fields"}})
+        queries.append({"multi_match": queries[-1]["multi_match"] | {"operator": "and"}})
+    for field, text in [("size", "40 #42"), ("size", "x"), ("sale", "TRUE"), ("address", "10.0.0.1"), ("_id", "1, 2")]:
+        queries.append({"match": {field: {"query": text, "analyzer": "standard"}}})
+    for text, other_field, operator in itertools.product(
+        ["red shoe", "the shoe 42", "salt & pepper", "TRUE hat", "3"], ["color^2", "size", "sale", "_id"], ["and", "or"]
+    ):
+        options = {"query": text, "fields": ["title", other_field], "analyzer": "stop" if "the" in text else "standard"}
+        options |= {"lenient": "true"}
+        for kind in ["cross_fields", "best_fields"]:
+            queries.append({"multi_match": options | {"type": kind, "operator": operator}})
+        queries += [
+            {kind: options | {"default_operator": operator}} for kind in ["query_string", "simple_query_string"]
+        ]
+    for kind, text in itertools.product(["query_string", "simple_query_string"], ["RE*", "#4*"]):
+        for analyzes in [False, True]:
+            options = {"query": text, "fields": ["color"], "analyzer": "standard"}
+            queries.append({kind: {"analyze_wildcard": analyzes, **options}})
+    queries.append({"simple_query_string": {"query": "3 red", "fields": ["title", "_id"]}})
+    yield from list_index_requests(properties, rows, [{"query": query} for query in queries])
+
+
+def list_similar_row_requests() -> Iterator[Request]:
+    """A liked word is searched in its commonest field, and a keyword has its BM25 score."""
+    values: list[Json] = [
+        ("leather boot", "warm", ["waterproof", "sale", "hp"]),
+        ("boot", "leather", ["waterproof"]),
+        ("leather hat", "nice", ["sale", "boot"]),
+        ("sandal", "leather boot", ["sale", "hp"]),
+        ("boot", "warm", ["sale"]),
+        ("sock", "boot"),
+    ]
+    properties = {"title": "text", "summary": "text", "tags": "keyword"}
+    rows = [dict(zip(properties, row, strict=False)) for row in values]
+    limits = {"min_term_freq": 1, "min_doc_freq": 1}
+    queries: list[Json] = []
+    examples: list[Json] = ["leather boot warm", "sale", {"_id": "0"}]
+    extra_options: list[Json] = [{}, {"minimum_should_match": "100%"}, {"max_doc_freq": 2}, {"unlike": "boot"}]
+    extra_options.append({"boost_terms": 2})
+    for fields, like, options in itertools.product(
+        itertools.permutations(["title", "summary", "tags"], 2), examples, extra_options
+    ):
+        queries.append({"more_like_this": {"fields": fields, "like": like} | limits | options})
+    for text, fuzziness in [("hp", "AUTO"), ("sale", "0")]:
+        queries.append({"match": {"tags": {"query": text, "fuzziness": fuzziness}}})
+        queries.append({"fuzzy": {"tags": {"value": text, "fuzziness": fuzziness}}})
+    # No two terms tie for the last of the `max_query_terms`.
+    options = {"fields": ["title", "summary", "tags"], "like": {"_id": "0"}, "max_query_terms": 2}
+    queries.append({"more_like_this": options | limits})
+    yield from list_index_requests(properties, rows, [{"query": query} for query in queries])
+    variants = {"type": "nested", "properties": {"color": {"type": "keyword"}}}
+    rows = [{"variants": [{"color": color} for color in colors]} for colors in [["purple", "yellow"], ["yellow"]]]
+    searches: list[Json] = [
+        {
+            "query": create_nested(
+                "variants", {"more_like_this": {"fields": ["variants.color"], "like": "yellow"} | limits}
+            )
+        },
+        {"suggest": {"colors": {"text": "yelow", "term": {"field": "variants.color"}}}, "size": 0},
+    ]
+    yield from list_index_requests({"variants": variants}, rows, searches)
+
+
 def list_child_score_requests() -> Iterator[Request]:
     """The statistics of a `boolean` and of a fuzzy `keyword` count children."""
     fields = {"sale": {"type": "boolean"}, "new": {"type": "boolean"}, "code": {"type": "keyword"}}
@@ -278,6 +361,8 @@ def list_combination_cases() -> Iterator[Request]:
     yield from list_indexed_prefix_requests()
     yield from list_boolean_requests()
     yield from list_cross_field_requests()
+    yield from list_query_analyzer_requests()
+    yield from list_similar_row_requests()
     yield from list_child_score_requests()
     yield from list_option_requests()
     yield from list_character_class_requests()

@@ -320,6 +320,20 @@ pub struct FuzzyQuery {
     pub has_transpositions: bool,
 }
 
+impl FuzzyQuery {
+    /// Returns the query that matches only `token`. It gives a keyword the BM25 score of a term.
+    pub fn from_exact_token(field_id: FieldId, token: String) -> Self {
+        Self {
+            field_id,
+            prefix_length: token.chars().count() as u32,
+            token,
+            max_edits: 0,
+            max_expansions: 1,
+            has_transpositions: false,
+        }
+    }
+}
+
 /// A text field has one token of each position, in a sequence that at most `slop` moves turn into the phrase.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MultiPhraseQuery {

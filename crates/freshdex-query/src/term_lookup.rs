@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use freshdex_core::inner_hits::{InnerHitList, InnerHits};
 use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::query::nested::{ChildScoreMode, NestedQuery};
 use freshdex_core::query::{FuzzyQuery, Query};
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{Document, SearchRequest, SourceFilter};
@@ -291,10 +292,22 @@ impl<'a> TermReader<'a> {
         let document_count = match &self.searcher {
             Some(searcher) => searcher.count_documents(term)?,
             None => {
-                let query = Query::Terms {
+                let mut query = Query::Terms {
                     field_id: self.field_id,
                     values: vec![Scalar::String(term.to_owned())],
                 };
+                let schema = self.snapshot.get_schema();
+                // As for a text field, the rows count that have the term in any child.
+                if !schema.is_visible_in(self.field_id, None)
+                    && let Some(object_id) =
+                        schema.find_nested_parent(&get_field(self.snapshot, self.field_id)?.name)
+                {
+                    query = Query::Nested(NestedQuery {
+                        object_id,
+                        query: query.into(),
+                        score_mode: ChildScoreMode::None,
+                    });
+                }
                 let request = SearchRequest {
                     count_limit: u64::MAX,
                     ..SearchRequest::new(query, 0)
@@ -347,7 +360,7 @@ impl<'a> TermReader<'a> {
         if let Some(searcher) = &self.searcher {
             return searcher.list_similar_terms(matcher);
         }
-        let attribute = Attribute::open(self.snapshot, self.field_id)?;
+        let attribute = Attribute::open_nested(self.snapshot, self.field_id)?;
         let is_match = |keyword: &str| matcher.matches_term(keyword);
         let filter = AttributeFilter::from_keywords(
             attribute,

@@ -23,11 +23,11 @@ impl ChangeByQuery {
 fn depends_on_other_rows(clause: &Query) -> bool {
     match clause {
         Query::PhrasePrefix { .. }
-        | Query::Fuzzy(_)
         | Query::MoreLikeThis(_)
         | Query::MinScore { .. }
         | Query::Knn { .. }
         | Query::Neighbors(_) => true,
+        Query::Fuzzy(query) => query.max_edits > 0,
         Query::MultiPhrase(query) => query.prefix_expansions.is_some(),
         Query::MatchAll
         | Query::Nested(_)

@@ -16,21 +16,27 @@ use super::token_graph::{Edge, Path, TokenGraph, visit_paths};
 use crate::limits::{MAX_CLAUSE_COUNT, check_limit};
 use crate::metrics::RequestClass;
 
+/// The text bytes that are counted for a token that is no value of a field, instead of a clause.
+const SKIPPED_TOKEN_BYTES: usize = 256;
+
 /// What the tokens are searched in.
 #[derive(Clone, Copy)]
 pub(super) enum Target<'a> {
     /// A text or keyword field.
     Field(FieldId),
-    /// Text fields with their boosts.
+    /// The name of a field of any other type, in which a token is one value.
+    Value(&'a str),
+    /// Text fields and the names of other fields, with their boosts.
     CrossFields {
         fields: &'a [(FieldId, f32)],
+        other_fields: &'a [(&'a str, f32)],
         tie_breaker: f32,
     },
 }
 
 fn combine_best(mut queries: Vec<Query>, tie_breaker: f32) -> Query {
     match queries.len() {
-        1 => queries.remove(0),
+        0 | 1 => queries.pop().unwrap_or(Query::MatchNone),
         _ => Query::DisjunctionMax {
             queries,
             tie_breaker,
@@ -46,6 +52,12 @@ fn combine_sum(should: Vec<Query>, minimum_should_match: u32) -> Query {
     })
 }
 
+fn create_phrase_error(name: &str) -> Error {
+    Error::invalid_request(format!(
+        "a phrase of several tokens needs a text field, but [{name}] is none"
+    ))
+}
+
 impl QueryParser<'_> {
     pub(super) fn create_analyzed_query(
         &mut self,
@@ -55,6 +67,10 @@ impl QueryParser<'_> {
     ) -> Result<Query> {
         let text = options.text.expect_text("query")?;
         let graph = self.analyze_query(analyzer, text)?;
+        if !matches!(target, Target::Value(_)) {
+            // The first token was counted as its clause.
+            self.count_clauses(graph.token_count.saturating_sub(1))?;
+        }
         if graph.edges.is_empty() {
             return Ok(options.create_empty_query());
         }
@@ -140,8 +156,7 @@ impl QueryParser<'_> {
             }
         })?;
         self.count_analysis_work(work)?;
-        // The first token was counted as its clause.
-        self.count_clauses(graph.token_count.saturating_sub(1))?;
+        check_limit("tokens in a query", graph.token_count, MAX_CLAUSE_COUNT)?;
         graph.has_side_paths &= graph.token_count > 1;
         if graph.has_side_paths {
             graph.remove_dead_edges();
@@ -159,24 +174,55 @@ impl QueryParser<'_> {
     ) -> Result<Query> {
         let field_id = match target {
             Target::Field(field_id) => field_id,
+            Target::Value(name) => {
+                return match tokens {
+                    [token] => self.create_value_clause(name, token, is_prefix, options),
+                    // Lucene searches synonyms among terms, which such a field lacks.
+                    _ => self
+                        .count_text_bytes(SKIPPED_TOKEN_BYTES)
+                        .map(|()| Query::MatchNone),
+                };
+            }
             Target::CrossFields {
                 fields,
+                other_fields,
                 tie_breaker,
             } => {
-                self.count_clauses(tokens.len() * (fields.len() - 1))?;
-                let fields = fields.to_vec();
-                return Ok(match tokens {
-                    [token] => Query::CrossFields {
-                        fields,
+                let mut clauses = Vec::new();
+                if !fields.is_empty() {
+                    self.count_clauses(tokens.len() * (fields.len() - 1))?;
+                    let fields = fields.to_vec();
+                    clauses.push(match tokens {
+                        [token] => Query::CrossFields {
+                            fields,
+                            token: token.clone(),
+                            tie_breaker,
+                        },
+                        _ => Query::CrossFieldSynonyms {
+                            fields,
+                            tokens: tokens.to_vec(),
+                            tie_breaker,
+                        },
+                    });
+                }
+                for token in tokens {
+                    let mut boolean_fields = Vec::new();
+                    for &(name, factor) in other_fields {
+                        match self.create_value_clause(name, token, false, options)? {
+                            Query::MatchNone => {}
+                            clause => match self.find_boolean_field(&clause) {
+                                Some(field_id) => boolean_fields.push((field_id, factor)),
+                                None => clauses.push(apply_boost(clause, factor)),
+                            },
+                        }
+                    }
+                    clauses.extend((!boolean_fields.is_empty()).then(|| Query::CrossFields {
+                        fields: boolean_fields,
                         token: token.clone(),
                         tie_breaker,
-                    },
-                    _ => Query::CrossFieldSynonyms {
-                        fields,
-                        tokens: tokens.to_vec(),
-                        tie_breaker,
-                    },
-                });
+                    }));
+                }
+                return Ok(combine_best(clauses, tie_breaker));
             }
         };
         let [token] = tokens else {
@@ -204,6 +250,9 @@ impl QueryParser<'_> {
                 .count_expansions(options.fuzziness.max_expansions as usize)
                 .map(|()| query);
         }
+        if let Some(query) = self.create_exact_fuzzy_query(field_id, &token, options.fuzziness) {
+            return Ok(query);
+        }
         Ok(match self.is_text_field(field_id) {
             true => Query::Match {
                 field_id,
@@ -217,6 +266,40 @@ impl QueryParser<'_> {
         })
     }
 
+    /// Returns the clause for `token` as the value of the field `name`. It is counted only if the type can hold it.
+    fn create_value_clause(
+        &mut self,
+        name: &str,
+        token: &str,
+        is_prefix: bool,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Query> {
+        if is_prefix && name != "_index" {
+            return match options.is_lenient {
+                true => Ok(Query::MatchNone),
+                false => Err(Error::invalid_request(format!(
+                    "a prefix needs a text or keyword field, but [{name}] is none"
+                ))),
+            };
+        }
+        let text = JsonValue::String(token.into());
+        let kind = match is_prefix {
+            true => MatchKind::BoolPrefix,
+            false => MatchKind::Tokens,
+        };
+        let options = MatchOptions {
+            fuzziness: options.fuzziness,
+            is_lenient: options.is_lenient,
+            ..MatchOptions::new(&text, kind)
+        };
+        match self.create_match_query(name, &options)? {
+            Some(clause) => self.count_clauses(1).map(|()| clause),
+            None => self
+                .count_text_bytes(SKIPPED_TOKEN_BYTES)
+                .map(|()| Query::MatchNone),
+        }
+    }
+
     /// Returns the clause that matches any path through `segment`.
     fn create_segment_clause(
         &mut self,
@@ -225,10 +308,16 @@ impl QueryParser<'_> {
         is_prefix: bool,
         options: &MatchOptions<'_, '_>,
     ) -> Result<Query> {
+        // Without positions, a path needs all of its tokens.
+        let has_positions = match target {
+            Target::Field(field_id) => self.is_text_field(field_id),
+            Target::Value(_) => false,
+            Target::CrossFields { fields, .. } => !fields.is_empty(),
+        };
         let mut alternatives = Vec::new();
         visit_paths(segment, true, &mut |path| {
             self.count_clauses(path.len() - 1)?;
-            if path.len() > 1 && options.has_synonym_phrases {
+            if path.len() > 1 && options.has_synonym_phrases && has_positions {
                 alternatives.push(self.create_phrase(target, path, 0, is_prefix, options)?);
                 return Ok(());
             }
@@ -289,18 +378,23 @@ impl QueryParser<'_> {
         }
         let field_id = match target {
             Target::Field(field_id) if self.is_text_field(field_id) => field_id,
-            Target::Field(_) if options.is_lenient => return Ok(Query::MatchNone),
-            Target::Field(field_id) => {
-                return Err(Error::invalid_request(format!(
-                    "a phrase of several tokens needs a text field, but [{}] is none",
-                    self.schema.get_field(field_id).name
-                )));
+            Target::Field(_) | Target::Value(_) if options.is_lenient => {
+                return Ok(Query::MatchNone);
             }
+            Target::Field(field_id) => {
+                return Err(create_phrase_error(&self.schema.get_field(field_id).name));
+            }
+            Target::Value(name) => return Err(create_phrase_error(name)),
+            Target::CrossFields {
+                other_fields: [(name, _), ..],
+                ..
+            } if !options.is_lenient => return Err(create_phrase_error(name)),
             Target::CrossFields {
                 fields,
                 tie_breaker,
+                ..
             } => {
-                self.count_clauses(path.len() * (fields.len() - 1))?;
+                self.count_clauses(path.len() * fields.len().saturating_sub(1))?;
                 let phrases = fields.iter().map(|&(field_id, factor)| {
                     let phrase = self.create_phrase(
                         Target::Field(field_id),

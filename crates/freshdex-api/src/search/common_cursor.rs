@@ -145,7 +145,8 @@ pub(super) fn parse_common_value(
     })
 }
 
-/// Returns the last 64-bit integer in the order of `key` that `is_reached`, apart from one that sorts as a missing value.
+/// Returns the last 64-bit integer in the order of `key` that `is_reached`, apart from the one that sorts as a missing value
+/// and those beyond it. A shard that continued after one of those would skip or repeat the rows with that value.
 fn find_last_integer(
     key: &SortKey,
     kind: FieldKind,
@@ -153,6 +154,14 @@ fn find_last_integer(
 ) -> Option<Scalar> {
     let get_integer = |rank: i128| (if key.is_descending { !rank } else { rank }) as i64;
     let mut ranks = i128::from(i64::MIN)..i128::from(i64::MAX) + 1;
+    if let Some(missing) = key.get_missing_integer(kind) {
+        let missing_rank = i128::from(if key.is_descending { !missing } else { missing });
+        match key.is_missing_first {
+            true => ranks.start = missing_rank + 1,
+            false => ranks.end = missing_rank,
+        }
+    }
+    let first_rank = ranks.start;
     while !ranks.is_empty() {
         let middle = (ranks.start + ranks.end) >> 1;
         match is_reached(&Scalar::Integer(get_integer(middle))) {
@@ -160,11 +169,7 @@ fn find_last_integer(
             false => ranks.end = middle,
         }
     }
-    (i128::from(i64::MIN)..ranks.start)
-        .rev()
-        .map(get_integer)
-        .find(|&integer| Some(integer) != key.get_missing_integer(kind))
-        .map(Scalar::Integer)
+    (ranks.start > first_rank).then(|| Scalar::Integer(get_integer(ranks.start - 1)))
 }
 
 /// Returns the `search_after` of one index, which ends with the first value that no row of the index can have.

@@ -2,9 +2,10 @@
 
 use freshdex_core::json::JsonValue;
 use freshdex_core::query::{FuzzyQuery, Query};
+use freshdex_core::schema::FieldKind;
 use freshdex_core::{FieldId, Result};
 
-use super::query::Options;
+use super::query::{Options, QueryParser};
 use crate::limits::MAX_CLAUSE_COUNT;
 
 pub(super) const DEFAULT_MAX_EXPANSIONS: u32 = 50;
@@ -14,6 +15,8 @@ const NO_EDITS: [usize; 2] = [usize::MAX; 2];
 pub(super) struct Fuzziness {
     /// The lengths from which a token may have one edit, and two.
     min_lengths: [usize; 2],
+    /// Whether the query is fuzzy, even if it allows no edit.
+    is_requested: bool,
     prefix_length: u32,
     pub max_expansions: u32,
     has_transpositions: bool,
@@ -22,6 +25,7 @@ pub(super) struct Fuzziness {
 impl Fuzziness {
     pub const DISABLED: Self = Self {
         min_lengths: NO_EDITS,
+        is_requested: false,
         prefix_length: 0,
         max_expansions: DEFAULT_MAX_EXPANSIONS,
         has_transpositions: true,
@@ -29,6 +33,7 @@ impl Fuzziness {
 
     pub const AUTO: Self = Self {
         min_lengths: [3, 6],
+        is_requested: true,
         ..Self::DISABLED
     };
 
@@ -43,6 +48,7 @@ impl Fuzziness {
     /// Returns this fuzziness, overridden by `options`. Each query type has its own `keys`.
     pub fn take_options(self, options: &mut Options<'_, '_>, keys: [&str; 3]) -> Result<Self> {
         let [prefix_key, expansion_key, transposition_key] = keys;
+        let edits = options.take_optional("fuzziness");
         Ok(Self {
             prefix_length: options
                 .take_integer(prefix_key, 0..=u32::MAX)?
@@ -50,9 +56,8 @@ impl Fuzziness {
             max_expansions: options
                 .take_integer(expansion_key, 1..=MAX_CLAUSE_COUNT as u32)?
                 .unwrap_or(self.max_expansions),
-            min_lengths: options
-                .take_optional("fuzziness")
-                .map_or(Ok(self.min_lengths), parse_min_lengths)?,
+            min_lengths: edits.map_or(Ok(self.min_lengths), parse_min_lengths)?,
+            is_requested: self.is_requested || edits.is_some(),
             has_transpositions: options
                 .take_flag(transposition_key)?
                 .unwrap_or(self.has_transpositions),
@@ -89,6 +94,22 @@ impl Fuzziness {
                 has_transpositions: self.has_transpositions,
             })
         })
+    }
+}
+
+impl QueryParser<'_> {
+    /// Returns the query for a normalized keyword that `fuzziness` allows no edit. Unlike a `term`, it has a BM25 score.
+    /// Returns `None` if a `term` has the same score.
+    pub(super) fn create_exact_fuzzy_query(
+        &self,
+        field_id: FieldId,
+        keyword: &str,
+        fuzziness: Fuzziness,
+    ) -> Option<Query> {
+        let field = self.schema.get_field(field_id);
+        let is_keyword = matches!(field.kind, FieldKind::Keyword { .. });
+        (fuzziness.is_requested && is_keyword && field.is_indexed && !keyword.is_empty())
+            .then(|| Query::Fuzzy(FuzzyQuery::from_exact_token(field_id, keyword.to_owned())))
     }
 }
 

@@ -26,7 +26,9 @@ impl QueryParser<'_> {
             options.take_flag("fail_on_unsupported_field")? != Some(false) && patterns.is_some();
         let default_patterns = self.list_default_fields();
         let (mut field_ids, mut keyword_field_ids) = (Vec::new(), Vec::new());
-        for (name, _) in self.expand_field_patterns(patterns.unwrap_or(&default_patterns))? {
+        let searched_patterns = patterns.unwrap_or(&default_patterns);
+        let mut first_name = None;
+        for (name, _) in self.expand_field_patterns(searched_patterns)? {
             let (field_id, field) = self.find_searchable_field(name)?;
             match field.kind {
                 FieldKind::Text { .. } => {}
@@ -35,6 +37,7 @@ impl QueryParser<'_> {
                 _ => continue,
             }
             field_ids.push(field_id);
+            first_name.get_or_insert(name);
         }
         let like = options.take_required("like")?.list_elements();
         if like.is_empty() || patterns.is_some_and(<[_]>::is_empty) {
@@ -49,6 +52,18 @@ impl QueryParser<'_> {
             .take_text("analyzer")?
             .map(|name| self.schema.find_analyzer(name))
             .transpose()?;
+        // OpenSearch analyzes texts only as for the first field. It expands no pattern, whose fields have no order.
+        let has_pattern = (searched_patterns.iter()).any(|pattern| {
+            pattern
+                .get_scalar_text()
+                .is_some_and(|text| text.contains('*'))
+        });
+        let first_name = first_name.filter(|_| !has_pattern);
+        let analyzer = match (analyzer, first_name) {
+            (None, Some(name)) => Some(self.choose_text_analyzer(name)?),
+            (analyzer, _) => analyzer,
+        };
+        let unliked_text_field_ids = first_name.map_or(&field_ids[..], |_| &field_ids[..1]);
         let max_term_count = options
             .take_integer("max_query_terms", 1..=MAX_CLAUSE_COUNT as u32)?
             .unwrap_or(25);
@@ -57,8 +72,11 @@ impl QueryParser<'_> {
         let minimum = options
             .take_optional("minimum_should_match")
             .unwrap_or(&default_minimum);
-        let minimum_match_counts =
-            (0..=max_term_count as usize).map(|count| parse_minimum_should_match(minimum, count));
+        let list_minimums = |max_count: usize| -> Result<Vec<_>> {
+            (0..=max_count)
+                .map(|count| parse_minimum_should_match(minimum, count))
+                .collect()
+        };
         let stop_words = options
             .take_optional("stop_words")
             .map_or(&[][..], JsonValue::list_elements);
@@ -81,7 +99,12 @@ impl QueryParser<'_> {
                 lengths => lengths,
             },
             liked: Examples::default(),
-            unliked: self.parse_examples(unlike, &field_ids, analyzer.as_ref())?,
+            unliked: self.parse_examples(
+                unlike,
+                &field_ids,
+                unliked_text_field_ids,
+                analyzer.as_ref(),
+            )?,
             field_ids,
             keyword_field_ids,
             max_term_count,
@@ -89,10 +112,12 @@ impl QueryParser<'_> {
                 .iter()
                 .map(|word| word.expect_text("stop_words").map(str::to_owned))
                 .collect::<Result<_>>()?,
-            minimum_match_counts: minimum_match_counts.collect::<Result<_>>()?,
+            minimum_match_counts: list_minimums(max_term_count as usize)?,
             term_boost: options
                 .take_optional("boost_terms")
                 .map_or(Ok(0.0), parse_boost)?,
+            selects_commonest_field: false,
+            scores_keywords: true,
         };
         let includes_liked_rows = options.take_flag("include")? == Some(true);
         // As in OpenSearch, the texts and the documents each have their own selection of terms.
@@ -105,7 +130,12 @@ impl QueryParser<'_> {
             ..BoolQuery::default()
         };
         for items in [texts, documents].iter().filter(|items| !items.is_empty()) {
-            let liked = self.parse_examples(items, &query.field_ids, analyzer.as_ref())?;
+            let liked =
+                self.parse_examples(items, &query.field_ids, &query.field_ids, analyzer.as_ref())?;
+            let has_texts = items[0].get_scalar_text().is_some();
+            // Each field of the documents has its own `max_query_terms`.
+            let selection_count = if has_texts { 1 } else { query.field_ids.len() };
+            let max_count = (selection_count * max_term_count as usize).min(MAX_CLAUSE_COUNT);
             if !includes_liked_rows && !liked.keys.is_empty() {
                 union.must_not.push(Query::Ids(liked.keys.clone()));
             }
@@ -113,16 +143,31 @@ impl QueryParser<'_> {
                 .should
                 .push(Query::MoreLikeThis(Box::new(MoreLikeThis {
                     liked,
+                    selects_commonest_field: first_name.is_some() && has_texts,
+                    minimum_match_counts: list_minimums(max_count)?,
                     ..query.clone()
                 })));
         }
         options.finish_query(Query::Bool(union))
     }
 
+    /// Returns the search analyzer of the field `name`, or the default one if that is unmapped.
+    fn choose_text_analyzer(&self, name: &str) -> Result<TextAnalyzer> {
+        let schema = self.schema;
+        match schema.find_field(name) {
+            Some(field_id) => schema.get_search_analyzer(schema.get_field(field_id), false),
+            None => (schema.find_analyzer("default_search"))
+                .or_else(|_| schema.find_analyzer("default"))
+                .or_else(|_| schema.find_analyzer("standard")),
+        }
+    }
+
+    /// The terms of a document are those of `field_ids`, and the terms of a text those of `text_field_ids`.
     fn parse_examples(
         &mut self,
         items: &[JsonValue<'_>],
         field_ids: &[FieldId],
+        text_field_ids: &[FieldId],
         analyzer: Option<&TextAnalyzer>,
     ) -> Result<Examples> {
         self.count_clauses(items.len() * field_ids.len())?;
@@ -145,7 +190,7 @@ impl QueryParser<'_> {
         };
         for item in items {
             if let Some(text) = item.get_scalar_text() {
-                for &field_id in field_ids {
+                for &field_id in text_field_ids {
                     let field_analyzer =
                         schema.get_search_analyzer(schema.get_field(field_id), false)?;
                     add_text(self, field_id, analyzer.unwrap_or(&field_analyzer), text)?;

@@ -261,7 +261,13 @@ impl<'a> QueryParser<'a> {
             Some(query) => self
                 .count_expansions(fuzziness.max_expansions as usize)
                 .map(|()| query),
-            None => self.create_term_query(name, &JsonValue::String(token.into())),
+            None => {
+                let keyword = self.normalize_keyword(field_id, token)?;
+                match self.create_exact_fuzzy_query(field_id, &keyword, fuzziness) {
+                    Some(query) => Ok(query),
+                    None => self.create_term_query(name, &JsonValue::String(token.into())),
+                }
+            }
         }
     }
 }

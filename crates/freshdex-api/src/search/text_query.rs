@@ -1,6 +1,6 @@
 //! Parses the full-text queries: `match`, its phrase and prefix forms, and `multi_match`.
 
-use freshdex_analysis::TextAnalyzer;
+use freshdex_analysis::{Analyzer, TextAnalyzer};
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::{BoolQuery, Query};
@@ -9,6 +9,7 @@ use freshdex_core::source_filter::matches_wildcard;
 use freshdex_core::{Error, FieldId, Result};
 
 use super::analyzed_query::Target;
+use super::fields::find_mapping;
 use super::fuzziness::Fuzziness;
 use super::query::{
     Options, QueryParser, apply_boost, check_field_name, expect_pattern, expect_single_member,
@@ -76,17 +77,20 @@ impl FieldCombination {
     }
 }
 
-/// Text fields that are searched like one, with their boosts.
-struct FieldGroup {
+/// Fields that are searched like one, with their boosts.
+struct FieldGroup<'n> {
+    analyzer_name: &'n str,
     analyzer: TextAnalyzer,
     fields: Vec<(FieldId, f32)>,
+    /// Those that are not text. Only the `analyzer` of a query applies to them.
+    other_fields: Vec<(&'n str, f32)>,
 }
 
 /// What the full-text queries have in common.
 pub(super) struct MatchOptions<'v, 'a> {
     pub text: &'v JsonValue<'a>,
     pub kind: MatchKind,
-    /// Replaces the field's search analyzer.
+    /// Replaces the search analyzer of a field of any type.
     pub analyzer: Option<&'v str>,
     pub slop: u32,
     /// `auto_generate_synonyms_phrase_query`.
@@ -331,33 +335,19 @@ impl<'a> QueryParser<'a> {
         let mut queries = Vec::with_capacity(factors_by_name.len());
         let mut has_searched_field = false;
         let mut has_empty_clause = false;
-        let mut groups = Vec::<FieldGroup>::new();
+        let mut groups = Vec::<FieldGroup<'_>>::new();
         let mut boolean_fields = Vec::new();
         for &(name, factor) in factors_by_name {
             self.count_clauses(1)?;
-            if is_cross_fields
-                && let Some(field_id) = self.schema.find_field(name)
-                && let field = self.schema.get_field(field_id)
-                && let FieldKind::Text { .. } = field.kind
-            {
-                let analyzer = self.choose_analyzer(field, match_options)?;
-                match groups.iter_mut().find(|group| group.analyzer == analyzer) {
-                    Some(group) => group.fields.push((field_id, factor)),
-                    None => groups.push(FieldGroup {
-                        analyzer,
-                        fields: vec![(field_id, factor)],
-                    }),
-                }
+            if is_cross_fields && self.add_to_group(&mut groups, name, factor, match_options)? {
                 has_searched_field = true;
                 continue;
             }
             let query = self.create_match_query(name, match_options)?;
             has_searched_field |= query.is_some();
-            if let Some(Query::Terms { field_id, .. }) = query
-                && let field = self.schema.get_field(field_id)
-                && is_cross_fields
-                && field.kind == FieldKind::Boolean
-                && field.is_indexed
+            if is_cross_fields
+                && let Some(query) = &query
+                && let Some(field_id) = self.find_boolean_field(query)
             {
                 boolean_fields.push((field_id, factor));
                 continue;
@@ -378,24 +368,8 @@ impl<'a> QueryParser<'a> {
                 tie_breaker,
             });
         }
-        for FieldGroup { analyzer, fields } in groups {
-            // The synonyms of a single field score as one term.
-            if let (&[(field_id, factor)], TextAnalyzer::Pipeline(_)) = (&fields[..], &analyzer) {
-                let query =
-                    self.create_analyzed_query(Target::Field(field_id), &analyzer, match_options)?;
-                queries.push(apply_boost(query, factor));
-                continue;
-            }
-            let target = Target::CrossFields {
-                fields: &fields,
-                tie_breaker,
-            };
-            let query = self.create_analyzed_query(target, &analyzer, match_options)?;
-            queries.push(match (&query, &fields[..]) {
-                // OpenSearch boosts `zero_terms_query: all` only in a group of one field.
-                (Query::MatchAll, &[(_, factor)]) => apply_boost(query, factor),
-                _ => query,
-            });
+        for group in groups {
+            queries.push(self.create_group_query(&group, tie_breaker, match_options)?);
         }
         if match_options.keeps_lucene_clauses {
             queries.retain(|query| !is_empty_clause(query));
@@ -407,6 +381,143 @@ impl<'a> QueryParser<'a> {
             }
         }
         Ok(has_searched_field.then(|| combination.combine_queries(queries)))
+    }
+
+    /// Returns the field of `query`, if that is a term of an indexed `boolean`.
+    pub(super) fn find_boolean_field(&self, query: &Query) -> Option<FieldId> {
+        let &Query::Terms { field_id, .. } = query else {
+            return None;
+        };
+        let field = self.schema.get_field(field_id);
+        (field.kind == FieldKind::Boolean && field.is_indexed).then_some(field_id)
+    }
+
+    /// Returns whether `name` is in the mapping, or is a searchable metadata field.
+    pub(super) fn is_mapped_field(&self, name: &str) -> bool {
+        matches!(name, "_id" | "_index") || self.schema.find_field(name).is_some()
+    }
+
+    /// Returns the name of the search analyzer of a text field. OpenSearch groups the fields of `cross_fields` by it.
+    fn get_search_analyzer_name<'f>(&self, field: &'f Field) -> Result<&'f str> {
+        let options = field.get_options();
+        let name = match (options.search_analyzer.as_ref()).or(options.analyzer.as_ref()) {
+            Some(name) => name,
+            None if field.kind
+                == (FieldKind::Text {
+                    analyzer: Analyzer::English,
+                }) =>
+            {
+                "english"
+            }
+            None => "standard",
+        };
+        // The schema has `standard` also for the analyzer `default`.
+        let definition = self.scope.and_then(|scope| scope.definition.as_ref());
+        if name != "standard" {
+            return Ok(name);
+        } else if !definition.is_some_and(|definition| definition.mappings_json.contains(name)) {
+            return Ok("default");
+        }
+        let mapped_name = self.find_mappings()?.and_then(|mappings| {
+            let mapping = find_mapping(mappings, &field.name)?;
+            (mapping
+                .find_member("search_analyzer")
+                .or(mapping.find_member("analyzer")))?
+            .get_scalar_text()
+        });
+        Ok(if mapped_name == Some(name) {
+            name
+        } else {
+            "default"
+        })
+    }
+
+    /// Adds the field `name` to the group of its analyzer. Returns `false` if no analyzer applies to it.
+    fn add_to_group<'n>(
+        &self,
+        groups: &mut Vec<FieldGroup<'n>>,
+        name: &'n str,
+        factor: f32,
+        options: &MatchOptions<'n, '_>,
+    ) -> Result<bool>
+    where
+        'a: 'n,
+    {
+        let schema = self.schema;
+        let text_field_id = schema.find_field(name).filter(|&id| self.is_text_field(id));
+        let (analyzer_name, analyzer) = match (options.analyzer, text_field_id) {
+            (Some(analyzer_name), _) if self.is_mapped_field(name) => {
+                (analyzer_name, schema.find_analyzer(analyzer_name)?)
+            }
+            (None, Some(field_id)) => {
+                let field = schema.get_field(field_id);
+                let analyzer_name = match field.get_options().shingles {
+                    Some(_) => "",
+                    None => self.get_search_analyzer_name(field)?,
+                };
+                (analyzer_name, self.choose_analyzer(field, options)?)
+            }
+            _ => return Ok(false),
+        };
+        // The shingles of `search_as_you_type` have analyzers without a name.
+        let index = groups.iter().position(|group| {
+            group.analyzer_name == analyzer_name
+                && (!analyzer_name.is_empty() || group.analyzer == analyzer)
+        });
+        let index = index.unwrap_or_else(|| {
+            groups.push(FieldGroup {
+                analyzer_name,
+                analyzer,
+                fields: Vec::new(),
+                other_fields: Vec::new(),
+            });
+            groups.len() - 1
+        });
+        match text_field_id {
+            Some(field_id) => groups[index].fields.push((field_id, factor)),
+            None => groups[index].other_fields.push((name, factor)),
+        }
+        Ok(true)
+    }
+
+    fn create_group_query(
+        &mut self,
+        group: &FieldGroup<'_>,
+        tie_breaker: f32,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Query> {
+        let FieldGroup {
+            analyzer,
+            fields,
+            other_fields,
+            ..
+        } = group;
+        let (query, factor) = match (&fields[..], &other_fields[..], analyzer) {
+            // The synonyms of a single field score as one term.
+            (&[(field_id, factor)], [], TextAnalyzer::Pipeline(_)) => (
+                self.create_analyzed_query(Target::Field(field_id), analyzer, options)?,
+                factor,
+            ),
+            ([], &[(name, factor)], _) => (
+                self.create_match_query(name, options)?
+                    .unwrap_or(Query::MatchNone),
+                factor,
+            ),
+            _ => {
+                let target = Target::CrossFields {
+                    fields,
+                    other_fields,
+                    tie_breaker,
+                };
+                let query = self.create_analyzed_query(target, analyzer, options)?;
+                match (&query, &fields[..], &other_fields[..]) {
+                    // OpenSearch boosts `zero_terms_query: all` only in a group of one field.
+                    (Query::MatchAll, &[(_, factor)], []) => (query, factor),
+                    _ => return Ok(query),
+                }
+            }
+        };
+        Ok(apply_boost(query, factor))
     }
 
     /// Returns the name and the boost of each field that `patterns` such as `title^2` and `name.*` select.
@@ -499,6 +610,27 @@ impl<'a> QueryParser<'a> {
             Err(_) if options.is_lenient => Ok(None),
             query => query.map(Some),
         };
+        if let Some(analyzer_name) = options.analyzer
+            && self.is_mapped_field(name)
+        {
+            let target = match name {
+                "_id" | "_index" => Target::Value(name),
+                _ => match self.find_searchable_field(name)? {
+                    (
+                        field_id,
+                        Field {
+                            kind: FieldKind::Text { .. } | FieldKind::Keyword { .. },
+                            ..
+                        },
+                    ) => Target::Field(field_id),
+                    _ => Target::Value(name),
+                },
+            };
+            let analyzer = self.schema.find_analyzer(analyzer_name)?;
+            return self
+                .create_analyzed_query(target, &analyzer, options)
+                .map(Some);
+        }
         if matches!(name, "_id" | "_index") {
             return apply_leniency(match (options.kind, options.fuzziness.is_enabled()) {
                 (MatchKind::PhrasePrefix, _) | (_, true) => Err(Error::invalid_request(format!(
@@ -513,9 +645,7 @@ impl<'a> QueryParser<'a> {
         }
         let (field_id, field) = self.find_searchable_field(name)?;
         let is_keyword = matches!(field.kind, FieldKind::Keyword { .. });
-        if matches!(field.kind, FieldKind::Text { .. })
-            || is_keyword && options.analyzer.is_some() && self.schema.find_field(name).is_some()
-        {
+        if matches!(field.kind, FieldKind::Text { .. }) {
             let analyzer = self.choose_analyzer(field, options)?;
             return self
                 .create_analyzed_query(Target::Field(field_id), &analyzer, options)
@@ -531,6 +661,13 @@ impl<'a> QueryParser<'a> {
             ))),
             (MatchKind::BoolPrefix, false) if !is_keyword => {
                 self.create_term_query(name, options.text)
+            }
+            (MatchKind::Tokens, _)
+                if options.fuzziness.create_query(field_id, text).is_none()
+                    && let Some(query) =
+                        self.create_exact_fuzzy_query(field_id, text, options.fuzziness) =>
+            {
+                Ok(query)
             }
             (MatchKind::Tokens | MatchKind::Phrase, false) => {
                 self.create_term_query(name, options.text)

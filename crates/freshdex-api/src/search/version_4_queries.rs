@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use freshdex_core::Schema;
 use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::query::more_like_this::MoreLikeThis;
 use freshdex_core::query::{BoolQuery, MultiPhraseQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::Scalar;
@@ -23,6 +24,14 @@ pub(super) fn convert_for_version_4(
 ) -> Option<Query> {
     let get_kind = |field_id| schema.get_field(field_id).kind;
     Some(match clause {
+        Query::Fuzzy(fuzzy) if fuzzy.max_edits == 0 => Query::Terms {
+            field_id: fuzzy.field_id,
+            values: vec![Scalar::String(fuzzy.token.clone())],
+        },
+        Query::MoreLikeThis(query) => Query::MoreLikeThis(Box::new(MoreLikeThis {
+            scores_keywords: false,
+            ..(**query).clone()
+        })),
         Query::Fuzzy(fuzzy) if schema.get_field(fuzzy.field_id).is_attribute() => {
             Query::ConstantScore {
                 filter: clause.clone().into(),

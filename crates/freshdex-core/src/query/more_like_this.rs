@@ -23,6 +23,13 @@ pub struct MoreLikeThis {
     pub minimum_match_counts: Vec<u32>,
     /// If not 0, each term is boosted by this times its score relative to the worst selected one.
     pub term_boost: f32,
+    /// Whether each liked term is searched only in the first of the fields in which the most rows have it.
+    /// Like the next option, it is no part of a message: the gateway that parses the clause resolves it.
+    #[serde(skip)]
+    pub selects_commonest_field: bool,
+    /// Whether a keyword has its BM25 score instead of 1.
+    #[serde(skip)]
+    pub scores_keywords: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

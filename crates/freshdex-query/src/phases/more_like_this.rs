@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::query::more_like_this::{Examples, MoreLikeThis};
-use freshdex_core::query::{BoolQuery, Query};
+use freshdex_core::query::{BoolQuery, FuzzyQuery, Query};
 use freshdex_core::search::SearchRequest;
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Result};
@@ -64,7 +64,8 @@ async fn count_terms(
     Ok(frequencies)
 }
 
-/// Returns the terms with the highest TF-IDF, in descending order of that.
+/// Returns the terms with the highest TF-IDF, in descending order of that. Each has its ratio to the lowest one of its
+/// selection. Unless the terms are searched in their commonest fields, each field has its own selection.
 async fn select_terms(
     reader: &impl IndexReader,
     clause: &MoreLikeThis,
@@ -74,10 +75,14 @@ async fn select_terms(
     let mut frequencies = count_terms(reader, &clause.field_ids, &clause.liked).await?;
     let unliked_terms = count_terms(reader, &clause.field_ids, &clause.unliked).await?;
     let stop_words = BTreeSet::from_iter(&clause.stop_words);
+    let is_unliked = |term: &(FieldId, String)| match clause.selects_commonest_field {
+        true => unliked_terms.contains_key(&(clause.field_ids[0], term.1.clone())),
+        false => unliked_terms.contains_key(term),
+    };
     frequencies.retain(|term, frequency| {
         *frequency >= clause.min_term_frequency.into()
             && is_within(clause.word_lengths, term.1.encode_utf16().count() as u64)
-            && !unliked_terms.contains_key(term)
+            && !is_unliked(term)
             && !stop_words.contains(&term.1)
     });
     let lookups = Vec::from_iter(clause.field_ids.iter().map(|&field_id| {
@@ -91,31 +96,53 @@ async fn select_terms(
             counts_occurrences: false,
         }
     }));
+    let results = reader.look_up_terms(lookups).await?;
+    // The highest document frequency of each term, and the first field with it.
+    let mut commonest_fields = BTreeMap::<&str, (u64, FieldId)>::new();
+    for (result, &field_id) in results.iter().zip(&clause.field_ids) {
+        for (term, frequency) in &result.terms {
+            let commonest = commonest_fields.entry(term).or_insert((0, field_id));
+            if frequency.document_count > commonest.0 {
+                *commonest = (frequency.document_count, field_id);
+            }
+        }
+    }
     let mut terms = Vec::new();
-    for (result, &field_id) in reader
-        .look_up_terms(lookups)
-        .await?
-        .into_iter()
-        .zip(&clause.field_ids)
-    {
-        for (term, frequency) in result.terms {
+    for (result, &field_id) in results.iter().zip(&clause.field_ids) {
+        for (term, frequency) in &result.terms {
+            if clause.selects_commonest_field && commonest_fields[term.as_str()].1 != field_id {
+                continue;
+            }
             if is_within(clause.document_frequencies, frequency.document_count) {
                 let weight =
                     ((result.row_count + 1) as f64 / (frequency.document_count + 1) as f64).ln()
                         + 1.0;
-                let term = (field_id, term);
+                let term = (field_id, term.clone());
                 terms.push((frequencies[&term] as f32 * weight as f32, field_id, term.1));
             }
         }
     }
     terms.sort_by(|left, right| right.0.total_cmp(&left.0));
-    terms.truncate(clause.max_term_count as usize);
+    let get_selection = |field_id| (!clause.selects_commonest_field).then_some(field_id);
+    let mut term_counts = BTreeMap::<_, u32>::new();
+    terms.retain(|term| {
+        let term_count = term_counts.entry(get_selection(term.1)).or_default();
+        *term_count += 1;
+        *term_count <= clause.max_term_count
+    });
+    terms.truncate(clause.minimum_match_counts.len() - 1);
+    let mut lowest_scores = BTreeMap::new();
+    for (score, field_id, _) in terms.iter_mut().rev() {
+        *score /= *lowest_scores
+            .entry(get_selection(*field_id))
+            .or_insert(*score);
+    }
     Ok(terms)
 }
 
 async fn create_term_query(reader: &impl IndexReader, clause: &MoreLikeThis) -> Result<Query> {
     let terms = select_terms(reader, clause).await?;
-    let Some(&(lowest_score, last_field_id, _)) = terms.last() else {
+    let Some(&(_, last_field_id, _)) = terms.last() else {
         return Ok(Query::MatchNone);
     };
     let minimum_match_count = clause.minimum_match_counts[terms.len()].max(1);
@@ -123,8 +150,11 @@ async fn create_term_query(reader: &impl IndexReader, clause: &MoreLikeThis) -> 
     let is_one_text_clause = clause.term_boost == 0.0
         && !is_keyword(last_field_id)
         && terms.iter().all(|term| term.1 == last_field_id);
-    let create_clause = |(score, field_id, term): (f32, _, _)| Query::Boost {
+    let create_clause = |(score_ratio, field_id, term): (f32, _, _)| Query::Boost {
         query: Box::new(match is_keyword(field_id) {
+            true if clause.scores_keywords => {
+                Query::Fuzzy(FuzzyQuery::from_exact_token(field_id, term))
+            }
             true => Query::Terms {
                 field_id,
                 values: vec![Scalar::String(term)],
@@ -138,7 +168,7 @@ async fn create_term_query(reader: &impl IndexReader, clause: &MoreLikeThis) -> 
         factor: if clause.term_boost == 0.0 {
             1.0
         } else {
-            clause.term_boost * score / lowest_score
+            clause.term_boost * score_ratio
         },
     };
     Ok(match is_one_text_clause {

@@ -357,6 +357,8 @@ impl Index<'_> {
             stop_words: Vec::new(),
             minimum_match_counts: vec![1; 26],
             term_boost: 0.0,
+            selects_commonest_field: false,
+            scores_keywords: true,
         };
         let mut request = build_request(Query::MoreLikeThis(query.into()), 10);
         resolve_more_like_this(&self.create_reader(), &mut request)

@@ -209,11 +209,14 @@ impl<'a> ClauseBuilder<'_, 'a> {
             keeps_lucene_clauses: true,
             ..MatchOptions::new(&text, combination.kind)
         };
-        let has_only_text = self.list_text_fields(fields).is_some();
+        let is_analyzed = match analyzer {
+            Some(_) => (fields.iter()).any(|field| self.parser.is_mapped_field(field.0)),
+            None => self.list_text_fields(fields).is_some(),
+        };
         let mut searched_fields = Vec::with_capacity(fields.len());
         for &(name, factor) in fields {
             // The clause of an unmapped field matches nothing, but would keep a stop word from being omitted.
-            match has_only_text && self.parser.schema.find_field(name).is_none() {
+            match is_analyzed && !self.parser.is_mapped_field(name) {
                 true => drop(self.parser.create_multi_match(
                     &[(name, factor)],
                     &options,
@@ -226,16 +229,33 @@ impl<'a> ClauseBuilder<'_, 'a> {
             .parser
             .create_multi_match(&searched_fields, &options, combination)?
             .unwrap_or(Query::MatchNone);
-        Ok((query != Query::MatchNone || !has_only_text).then_some(query))
+        let is_omitted = is_analyzed
+            && query == Query::MatchNone
+            && match analyzer {
+                // A token that no field's type can hold also matches nothing.
+                Some(name) => (self
+                    .parser
+                    .schema
+                    .find_analyzer(name)?
+                    .list_tokens(text.expect_text("query")?)?)
+                .is_empty(),
+                None => true,
+            };
+        Ok((!is_omitted).then_some(query))
     }
 
-    /// Returns the mapped ones of `fields`, if there are some and all are text. Only then can analysis remove a clause.
+    /// Returns the mapped ones of `fields`, if there are some and all are text. Only then can their own analyzers remove a clause.
     fn list_text_fields(&self, fields: &Fields<'_>) -> Option<Vec<FieldId>> {
         let schema = self.parser.schema;
-        let field_ids =
-            Vec::from_iter(fields.iter().filter_map(|field| schema.find_field(field.0)));
-        let is_text = |&id: &FieldId| matches!(schema.get_field(id).kind, FieldKind::Text { .. });
-        (!field_ids.is_empty() && field_ids.iter().all(is_text)).then_some(field_ids)
+        let mapped_fields = (fields.iter()).filter(|field| self.parser.is_mapped_field(field.0));
+        let field_ids: Vec<_> = mapped_fields
+            .map(|field| {
+                schema
+                    .find_field(field.0)
+                    .filter(|&id| self.parser.is_text_field(id))
+            })
+            .collect::<Option<_>>()?;
+        (!field_ids.is_empty()).then_some(field_ids)
     }
 
     /// `slop` applies if the `type` is a phrase.
@@ -325,6 +345,15 @@ impl<'a> ClauseBuilder<'_, 'a> {
         )
     }
 
+    /// The `normalizer` of a keyword also applies after the `analyzer` of the query.
+    fn normalize_text(&mut self, field_id: FieldId, text: &str) -> Result<String> {
+        let text = self.choose_analyzer(field_id)?.normalize_text(text)?;
+        match self.analyzer {
+            Some(_) => self.parser.normalize_keyword(field_id, &text),
+            None => Ok(text.into_owned()),
+        }
+    }
+
     /// Like [`Self::match_each_field`], for a query on `text` that each field's analyzer has normalized.
     fn match_normalized(
         &mut self,
@@ -334,7 +363,7 @@ impl<'a> ClauseBuilder<'_, 'a> {
     ) -> Result<Option<Query>> {
         self.match_each_field(fields, |this, name| {
             let (field_id, _) = this.parser.find_string_field(name, "query_string")?;
-            let text = this.choose_analyzer(field_id)?.normalize_text(text)?;
+            let text = this.normalize_text(field_id, text)?;
             create_query(this.parser, name, field_id, &text)
         })
     }
@@ -394,9 +423,17 @@ impl<'a> ClauseBuilder<'_, 'a> {
         })
     }
 
-    /// Like [`Self::match_prefix`], but as in `query_string`, a prefix without a token in any field is omitted.
+    /// Like [`Self::match_prefix`], but as in `query_string`, a prefix without a token in any field is omitted, and
+    /// no analyzer applies to a keyword.
     fn match_optional_prefix(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
-        let query = self.match_prefix(fields, text)?;
+        let query = self.match_each_field(fields, |this, name| {
+            let (field_id, _) = this.parser.find_string_field(name, "query_string")?;
+            if this.analyzer.is_none() || this.parser.is_text_field(field_id) {
+                return this.match_field_prefix(name, text);
+            }
+            let prefix = this.parser.normalize_keyword(field_id, text)?;
+            Ok(this.parser.create_prefix_query(field_id, &prefix))
+        })?;
         let field_ids = self.list_text_fields(fields);
         let Some(field_ids) = field_ids.filter(|_| self.analyzes_prefixes) else {
             return Ok(query);
@@ -414,38 +451,39 @@ impl<'a> ClauseBuilder<'_, 'a> {
     }
 
     fn match_prefix(&mut self, fields: &Fields<'_>, text: &str) -> Result<Option<Query>> {
+        self.match_each_field(fields, |this, name| this.match_field_prefix(name, text))
+    }
+
+    fn match_field_prefix(&mut self, name: &str, text: &str) -> Result<Query> {
+        let (field_id, _) = self.parser.find_string_field(name, "query_string")?;
         if !self.analyzes_prefixes {
-            return self.match_normalized(fields, text, |parser, _, field_id, prefix| {
-                Ok(parser.create_prefix_query(field_id, prefix))
-            });
+            let prefix = self.normalize_text(field_id, text)?;
+            return Ok(self.parser.create_prefix_query(field_id, &prefix));
         }
-        self.match_each_field(fields, |this, name| {
-            let (field_id, _) = this.parser.find_string_field(name, "query_string")?;
-            let tokens = this.choose_analyzer(field_id)?.list_tokens(text)?;
-            this.parser.count_clauses(tokens.len())?;
-            let last_position = tokens.last().map(|token| token.position);
-            let mut clauses = Vec::new();
-            for alternatives in tokens.chunk_by(|left, right| left.position == right.position) {
-                let queries =
-                    alternatives
-                        .iter()
-                        .map(|token| match Some(token.position) == last_position {
-                            true => Ok(Query::Prefix {
-                                field_id,
-                                prefix: token.text.clone(),
-                            }),
-                            false => this.parser.create_term_query(
-                                name,
-                                &JsonValue::String(token.text.as_str().into()),
-                            ),
-                        });
-                clauses.push(combine_clauses(queries.collect::<Result<_>>()?, false));
-            }
-            // Lucene nests the alternatives of a single position too, so a minimum counts them as one clause.
-            Ok(match tokens.len() {
-                0 | 1 => combine_clauses(clauses, this.requires_all),
-                _ => create_boolean_query(clauses, this.requires_all),
-            })
+        let tokens = self.choose_analyzer(field_id)?.list_tokens(text)?;
+        self.parser.count_clauses(tokens.len())?;
+        let last_position = tokens.last().map(|token| token.position);
+        let mut clauses = Vec::new();
+        for alternatives in tokens.chunk_by(|left, right| left.position == right.position) {
+            let queries =
+                alternatives
+                    .iter()
+                    .map(|token| match Some(token.position) == last_position {
+                        true => Ok(Query::Prefix {
+                            field_id,
+                            prefix: token.text.clone(),
+                        }),
+                        false => self.parser.create_term_query(
+                            name,
+                            &JsonValue::String(token.text.as_str().into()),
+                        ),
+                    });
+            clauses.push(combine_clauses(queries.collect::<Result<_>>()?, false));
+        }
+        // Lucene nests the alternatives of a single position too, so a minimum counts them as one clause.
+        Ok(match tokens.len() {
+            0 | 1 => combine_clauses(clauses, self.requires_all),
+            _ => create_boolean_query(clauses, self.requires_all),
         })
     }
 }

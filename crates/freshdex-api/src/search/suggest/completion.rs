@@ -61,6 +61,13 @@ impl QueryParser<'_> {
         let field_options = (field.get_options().completion.as_ref()).ok_or_else(|| {
             Error::invalid_request(format!("field [{name}] is not a [completion] field"))
         })?;
+        // An entry does not record its child, so a row could offer only one child, and with the contexts of all.
+        if let Some((path, _)) = self.schema.list_nested_ancestors(name).next() {
+            return Err(Error::invalid_request(format!(
+                "the [completion] suggester does not support field [{name}] within the nested field [{path}]; \
+                 put the inputs into a [completion] field outside of it"
+            )));
+        }
         let mut prefixes = Vec::new();
         if is_regex {
             let translate = |text: &str| {
