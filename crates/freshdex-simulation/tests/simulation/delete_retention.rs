@@ -185,9 +185,14 @@ fn updated_retention_applies_to_later_deletes_also_after_a_split_and_a_replay() 
 #[test]
 fn retention_counts_from_an_acknowledgement_that_a_stall_has_delayed() {
     const SHORT_RETENTION: Duration = Duration::from_secs(5);
-    assert_seeds_pass(6, |seed| {
+    assert_seeds_pass(12, |seed| {
         run_simulation(seed, async |random| {
-            let cluster = Cluster::start(random, create_node_config(), 1);
+            let mut config = create_node_config();
+            // Below version 5, no lease extends the retention.
+            if seed >= 6 {
+                config.max_cluster_version = 4;
+            }
+            let cluster = Cluster::start(random, config, 1);
             create_index(&cluster, SHORT_RETENTION).await?;
             let gateway = cluster.choose_gateway().await;
             let split = gateway.call_node(|node| async move {
@@ -195,7 +200,7 @@ fn retention_counts_from_an_acknowledgement_that_a_stall_has_delayed() {
             });
             let index = split.await.context("the gateway was killed")??;
             let shard_id = (index.definition.route_key("key") + seed as u32) % 2;
-            let stall_duration = [SECOND * 3 / 4, 3 * SECOND, 8 * SECOND][seed as usize / 2];
+            let stall_duration = [SECOND * 3 / 4, 3 * SECOND, 8 * SECOND][seed as usize / 2 % 3];
             sleep(5 * SECOND).await;
             cluster.store.add_rule(stall_duration, move |request| {
                 let is_segment_put =

@@ -73,7 +73,10 @@ fn seal_of_a_busy_log_excludes_no_voted_segment() {
         let mut config = create_node_config();
         config.min_sharing_shard_count = min_sharing_shard_count;
         config.confirms_stored_segments = confirms_stored_segments;
-        run_directed_with_config(8, topology, &config, async |fixture| {
+        // Few seeds seal a segment whose repetition the owner stores afterward.
+        let is_seal_decisive = min_sharing_shard_count == 2 && !confirms_stored_segments;
+        let seed_count = if is_seal_decisive { 96 } else { 8 };
+        run_directed_with_config(seed_count, topology, &config, async |fixture| {
             let (cluster, owner) = (&fixture.workload.cluster, fixture.owner.process.machine);
             let writes = tokio::spawn(fixture.send_writes(&fixture.owner, 2 * SECOND));
             sleep(SECOND / 2).await;

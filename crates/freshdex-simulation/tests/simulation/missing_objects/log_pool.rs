@@ -716,7 +716,7 @@ fn paused_owner_cannot_store_its_open_segment_after_that_is_collected() {
         confirms_stored_segments: false,
         ..create_pooling_config()
     };
-    run_directed_with_config(4, topology, &config, async |fixture| {
+    run_directed_with_config(32, topology, &config, async |fixture| {
         let (workload, gateway) = (&fixture.workload, fixture.choose_other_node());
         fixture.flush_index().await?;
         sleep(SECOND).await;
