@@ -130,7 +130,8 @@ impl Subscriber {
         for (index_id, received) in publication.indexes.list_changes(self.publication.id) {
             indexes.insert_mut(index_id, received);
             self.unconfirmed_ids.insert(index_id);
-            if received.read_timestamp > Timestamp::ZERO {
+            // A lower one can come from a trailing standby's report.
+            if received.read_timestamp >= publication.term_start {
                 context.served_index_ids.insert(index_id);
             }
             let known = context.publications.entry(index_id).or_default();

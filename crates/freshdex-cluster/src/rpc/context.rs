@@ -57,7 +57,7 @@ pub(crate) struct Context {
     pub state: Arc<ClusterState>,
     joins: BTreeMap<NodeId, Join>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
-    /// The indexes for which the coordinator of the current term has published a read timestamp.
+    /// The indexes for which the coordinator of the current term has published a read timestamp above its predecessor's.
     pub served_index_ids: BTreeSet<IndexId>,
     /// As last published by a coordinator.
     pub unhealthy_nodes: BTreeSet<NodeId>,
