@@ -5,4 +5,5 @@
 - **Cause:** `Engine::is_in_sync` compares the standby's watermark with the last read timestamp that *this node* has received. No write waits for a standby, so one that has missed the coordinator's last publications together with the batches passes. The next coordinator does not know that read timestamp either. `take_over_shard` then uses `LogRequirements::default()`, and reads neither the other shards' bounds nor the caches. A standby that the coordinator had removed before it failed detected the same loss.
 - **Fix:** a replica is in sync only if the coordinator of the current term has published a read timestamp of its index above the term's start. The takeovers after a coordinator's failure therefore read the other shards and ask the caches.
 - **Failed attempt:** accepting any read timestamp of the new term still lost 9 rows. A new coordinator publishes one from the standbys' reports before it serves any read.
-- **Test:** `test_trailing_standby.py`. Its set-up needs a write within 0.5 s, and is repeated otherwise.
+- **Cost:** those takeovers wait for the members' replies and for three more rounds of store requests.
+- **Test:** `trailing_standby_of_a_failed_coordinator_detects_a_lost_segment`, with the seeded defect `in-sync-across-terms`. The tester's script on real processes passes too. It is not in CI, because its set-up needs a write within 0.5 s.

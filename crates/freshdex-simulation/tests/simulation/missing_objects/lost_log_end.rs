@@ -710,3 +710,59 @@ fn split_waits_while_a_parent_reports_segments_that_were_put_back() {
         Ok(())
     });
 }
+
+/// The standby misses a batch together with its publication, so it knows of no write that it lacks.
+#[test]
+fn trailing_standby_of_a_failed_coordinator_detects_a_lost_segment() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 3,
+        standby_count: 1,
+    };
+    run_without_flushes(8, topology, async |fixture| {
+        let (workload, cluster) = (&fixture.workload, &fixture.workload.cluster);
+        sleep(5 * SECOND).await;
+        let shards = cluster.wait_until_green().await?.shards;
+        let coordinator = fixture.find_coordinator();
+        let owner = coordinator.process.machine;
+        let find_shard = |machine: usize| {
+            (shards
+                .iter()
+                .find(|shard| shard.owner == Some(machine.to_string())))
+            .with_context(|| format!("incomplete schedule: node {machine} owns no shard"))
+        };
+        let shard = find_shard(owner)?;
+        let standby: usize = shard.standbys[0].parse()?;
+        let sibling_owner = 3 - owner - standby;
+        let shard_ids = [shard.shard, find_shard(sibling_owner)?.shard];
+
+        let earlier_objects = cluster.store.list_objects();
+        let (others, loss) = ([owner, sibling_owner], LinkFault::Lose(1.0));
+        (cluster.network).add_partition(&[standby], &others, loss, 2 * SECOND);
+        let write = workload.send_write_to_shards(&coordinator, &shard_ids, 0);
+        ensure!(write.await, "the write failed");
+        cluster.kill_node(owner);
+        sleep(SECOND / 4).await;
+        let directory = format!("indexes/{}/{}/wal/", workload.index.id, shard.shard);
+        let mut segments = cluster.store.list_objects();
+        segments
+            .retain(|path, _| path.starts_with(&directory) && !earlier_objects.contains_key(path));
+        ensure!(
+            !segments.is_empty(),
+            "incomplete schedule: {directory} has no new segment"
+        );
+        fixture.remove_objects(&segments);
+
+        sleep(20 * SECOND).await;
+        let mut paths = cluster.store.list_objects().into_keys();
+        ensure!(
+            paths.any(|path| path.starts_with(&directory) && path.ends_with(REPAIR_MARKER_SUFFIX)),
+            "{directory} was taken over without a lost segment"
+        );
+        fixture.put_objects(segments);
+        fixture.confirm_repair();
+        cluster.start_node(owner);
+        sleep(40 * SECOND).await;
+        cluster.wait_until_green().await.map(drop)
+    });
+}
