@@ -5,5 +5,5 @@
 - **Cause:** the forecast and the reservation used the retries of reads.
 - **Fix:** both retry for the write timeout.
 - **Test:** `bulk_whose_forecast_meets_a_flipped_bit_waits_for_the_reopened_shard`. The earlier test now sends bulks of 8 patches, so that it still meets the bit during apply.
-- **Later:** a review found the same mistake in the transfer of a large write (`gateway/staging.rs`) and in the renewal of a delete's lease (`gateway/delete_lease.rs`). With a short query timeout, they failed during a failover or after a pause.
-  Both now wait for the write timeout: `transfer_outlasts_the_query_timeout_when_its_owner_is_killed` and `lease_outlasts_the_query_timeout`.
+- **Later:** a review found the same mistake in the transfer of a large write (`gateway/staging.rs`) and in the renewal of a delete's lease (`gateway/delete_lease.rs`). With a short query timeout, they failed while an owner was briefly unreachable, or after a pause.
+  Both now wait for the write timeout: `transfer_to_an_unreachable_owner_outlasts_the_query_timeout` and `lease_outlasts_the_query_timeout`.

@@ -203,20 +203,23 @@ fn write_commits_although_an_owner_is_killed_during_its_transfer() {
 }
 
 #[test]
-fn transfer_outlasts_the_query_timeout_when_its_owner_is_killed() {
+fn transfer_to_an_unreachable_owner_outlasts_the_query_timeout() {
     let mut config = create_node_config();
-    config.query_timeout = Duration::from_micros(100);
+    config.query_timeout = SECOND / 10;
     run_directed_with_config(2, TOPOLOGY, &config, async |fixture| {
         let (owner, gateway) = create_single_shard_index(fixture).await?;
         let cluster = &fixture.workload.cluster;
-        let fault = LinkFault::LimitWriteBandwidth(7e5);
-        (cluster.network).add_fault(&[gateway], &cluster.list_machines(), fault, 3 * SECOND);
-        let kill_owner = async {
-            sleep(SECOND).await;
-            cluster.kill_node(owner);
+        let fault = LinkFault::LimitWriteBandwidth(1e6);
+        (cluster.network).add_fault(&[gateway], &[owner], fault, SECOND);
+        // Without the store, the owner is not replaced.
+        let start_outage = async {
+            sleep(SECOND / 2).await;
+            let (machines, duration) = (cluster.list_machines(), 5 * SECOND);
+            (cluster.store).add_rule(duration, |_| Some(StoreFault::Fail));
+            (cluster.network).add_fault(&machines, &[owner], LinkFault::Lose(1.0), duration);
         };
         let error_kinds =
-            futures::join!(send_concurrent_writes(fixture, gateway, 1), kill_owner).0?;
+            futures::join!(send_concurrent_writes(fixture, gateway, 1), start_outage).0?;
         ensure!(
             error_kinds == [None],
             "the write failed with {error_kinds:?}"
