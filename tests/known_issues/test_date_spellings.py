@@ -17,12 +17,6 @@ class DateSpellingTest(SharedNodeTestCase):
     def test_negative_fraction_of_a_millisecond_is_rounded_down(self) -> None:
         self.check_value("date", -86400001.5, -86400002)
 
-    def test_lenient_format_accepts_single_digits(self) -> None:
-        self.check_value(LENIENT_DATE, "2024-2-9T1:2:3", 1707440523000)
-
-    def test_date_format_accepts_a_month(self) -> None:
-        self.check_value({"type": "date", "format": "date"}, "2024-02", 1706745600000)
-
 
 class ReleasedLogTest(ClusterTest):
     def test_upgrade_keeps_a_refusal_and_rounds_a_stored_time_down(self) -> None:

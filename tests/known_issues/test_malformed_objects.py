@@ -46,44 +46,6 @@ class MalformedObjectTest(SharedNodeTestCase):
         self.assertEqual(self.list_rows_with_stock(), ["1"])
 
 
-class IndexSettingTest(SharedNodeTestCase):
-    def create_shop(self, properties: Json) -> None:
-        body = {"settings": {"mapping.ignore_malformed": True}, "mappings": {"properties": properties}}
-        self.require_success("PUT", "/shop", body)
-
-    def list_matches(self, query: Json) -> list[str]:
-        return sorted(list_ids(self.require_success("POST", "/shop/_search", {"query": query})))
-
-    def test_text_keywords_and_booleans_ignore_what_does_not_fit(self) -> None:
-        fields: Json = {name: {"type": name} for name in ["text", "keyword", "boolean", "search_as_you_type"]}
-        fields["multi"] = {"type": "text", "fielddata": True, "fields": {"raw": {"type": "keyword"}}}
-        self.create_shop(fields | {"parts": {"type": "nested", "properties": fields}})
-        values: list[Json] = [{"name": "acme"}, ["true", {"name": "acme"}], "many"]
-        rows = [dict.fromkeys(fields, value) | {"parts": [dict.fromkeys(fields, value)]} for value in values]
-        self.write_rows("shop", rows)
-        for name in fields:
-            expected_ids = ["1"] if name == "boolean" else ["1", "2"]
-            self.assertEqual(self.list_matches({"exists": {"field": name}}), expected_ids, name)
-            nested = {"nested": {"path": "parts", "query": {"match": {f"parts.{name}": "true"}}}}
-            self.assertEqual(self.list_matches(nested), ["1"], name)
-        self.require_success("POST", "/shop/_flush")
-        self.assertEqual([self.require_success("GET", f"/shop/_source/{key}") for key in range(3)], rows)
-        self.assertEqual(self.node.send_request("PUT", "/shop/_doc/3", {"keyword": "a" * 40000}).status, 400)
-
-    def test_added_and_rebuilt_fields_ignore_an_object(self) -> None:
-        properties = {"brand": {"type": "keyword"}, "color": {"type": "keyword"}}
-        self.create_shop(properties)
-        self.write_rows("shop", [{"brand": "acme", "title": "shoe"}])
-        self.require_success("PUT", "/shop/_mapping", {"properties": properties | {"sold": {"type": "boolean"}}})
-        self.require_success("PUT", "/shop/_settings", {"max_ngram_diff": 2})
-        row = {name: {"name": "acme"} for name in ["brand", "color", "title", "sold"]}
-        self.write_rows("shop", [row], first_id=1)
-        body = {"mappings": {"properties": {"brand": {"type": "text"}}}}
-        self.require_success("POST", "/_freshdex/rebuild/shop", body)
-        self.write_rows("shop", [row], first_id=2)
-        self.assertEqual(self.list_matches({"match": {"brand": "ACME"}}), ["0"])
-
-
 class ReleasedLogTest(ClusterTest):
     def test_script_that_release_refused_stays_refused_in_a_replay(self) -> None:
         cluster = self.create_cluster("--flush-interval=30m")

@@ -12,3 +12,25 @@ class ClientRequestTest(SharedNodeTestCase):
             self.create_index(name, {"title": "text"}, [{"title": "shoe"}])
             self.require_success("PUT", f"/{name}/_alias/pages")
         check_promise(self.node.send_request("POST", "/pages/_search?scroll=2m", {}).status, 200)
+
+    @expect_failure
+    def test_lenient_date_format_accepts_single_digits(self) -> None:
+        self.create_index("shop", {"time": {"type": "date", "format": "date_optional_time"}})
+        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"time": "2024-2-9"}).status, 201)
+
+    @expect_failure
+    def test_date_format_accepts_a_month(self) -> None:
+        self.create_index("shop", {"time": {"type": "date", "format": "date"}})
+        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"time": "2024-02"}).status, 201)
+
+    @expect_failure
+    def test_index_setting_ignores_an_object_in_a_keyword(self) -> None:
+        mappings = {"properties": {"brand": {"type": "keyword"}}}
+        self.require_success("PUT", "/shop", {"settings": {"mapping.ignore_malformed": True}, "mappings": mappings})
+        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"brand": {"name": "acme"}}).status, 201)
+
+    @expect_failure
+    def test_index_setting_ignores_a_word_in_a_boolean(self) -> None:
+        mappings = {"properties": {"sold": {"type": "boolean"}}}
+        self.require_success("PUT", "/shop", {"settings": {"mapping.ignore_malformed": True}, "mappings": mappings})
+        check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"sold": "many"}).status, 201)

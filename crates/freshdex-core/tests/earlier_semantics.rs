@@ -101,11 +101,10 @@ fn number_of_four_digits_is_a_year_only_from_version_5() {
 }
 
 #[test]
-fn dates_have_single_digits_and_round_down_only_from_version_5() {
+fn dates_round_down_only_from_version_5() {
     let body = br#"{"mappings":{"properties":{"day":{"type":"date","format":"date_optional_time||epoch_millis"}}}}"#;
     let schema = parse_index_definition("shop", body).unwrap().schema;
     for (value, expected) in [
-        (SourceValue::String("1970-1-2"), [None, Some(86_400_000)]),
         (SourceValue::String("-1.5"), [Some(-1), Some(-2)]),
         (SourceValue::Json("-1.5"), [Some(-1), Some(-2)]),
     ] {

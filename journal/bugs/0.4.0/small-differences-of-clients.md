@@ -11,9 +11,7 @@
   | A local time in the repeated hour of Europe/London gave an earlier bucket edge | OpenSearch parses it as UTC, and keeps that offset if the zone has it | The same rule | The same |
   | `bucket_sort` with `insert_zeros` sorted the first bucket of a `derivative` as 0 | An absent result counted as a gap | It sorts last | The same |
   | `-1.5` in a `date` was -1 ms, and -2 ms in OpenSearch | The fraction was truncated | Queries and, from semantics version 5, rows round down. The repair of years also indexes such rows again, for which it reads each row with a time up to 1970 once. `epoch_second` is unchanged: OpenSearch adds its fraction to the negative seconds | `test_date_spellings.py`, `year_repair.rs` |
-  | `date_optional_time` refused `2024-2-9`, and `date` refused `2024-02` | Only the strict forms were parsed | From semantics version 5, each named format without `strict_` takes single digits, and `date` a month or a year. A year still has four digits | `test_date_spellings.py`, `earlier_semantics.rs` |
-  | `index.mapping.ignore_malformed` did not cover text, keywords and booleans | Those fields did not store the option | From cluster version 5, each new one stores it. An earlier field keeps refusing: the option has no schema version, so adding it would change a replay (`test_open_malformed_old_fields.py`). Reading the setting in apply was rejected, because it can change | `test_malformed_objects.py` |
 
-- **In their own entries:** [rows that changed after a task's 404](rows-change-after-task-is-missing.md), and [Wagtail's scrolls during `ATOMIC_REBUILD`](scroll-refuses-alias-of-two-indexes.md).
+- **In their own entries:** [rows that changed after a task's 404](rows-change-after-task-is-missing.md), and [Wagtail's scrolls during `ATOMIC_REBUILD`](scroll-refuses-alias-of-two-indexes.md). The fixes of [dates with single digits](lenient-date-spellings-refused.md) and of [`index.mapping.ignore_malformed`](malformed-setting-omits-field-types.md) were undone.
 
 - **Not bugs:** OpenSearch's answer is the faulty one. It omits `normalized_value` under a descending order, although the change per unit is defined. Its `numeric_detection` takes `5f` and `NaN` for numbers because Java parses them. It matches nothing for `wi-fi` once a `length` filter has broken the token graph. With a `filter`, its `nested` sort does not restrict the documents to the `path`; that was not reproduced with a field of the root or an included child.

@@ -109,9 +109,6 @@ pub(super) async fn create_empty_index(
 ) -> Result<Index, Error> {
     if api.service.get_cluster_version() >= ClusterVersion::V5 {
         definition.schema.raise_analysis_version(&Schema::default());
-        definition
-            .schema
-            .extend_ignore_malformed(&Schema::default());
     }
     api.service.create_index(definition).await
 }

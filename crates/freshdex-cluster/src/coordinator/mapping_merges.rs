@@ -54,7 +54,6 @@ fn merge_definition(
         merged.schema.raise_analysis_version(&definition.schema);
     }
     if cluster_version >= ClusterVersion::V5 {
-        merged.schema.extend_ignore_malformed(&definition.schema);
         (merged.schema).pack_replacements(definition.schema.get_version());
     }
     Ok((merged != *definition).then_some(merged))

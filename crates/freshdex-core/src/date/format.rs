@@ -28,8 +28,6 @@ enum Alternative {
         exponent: u32,
     },
     Pattern(Pattern),
-    /// The inner alternative, also with single digits. It matches nothing before semantics version 5.
-    Unpadded(Box<Self>),
 }
 
 /// The stored form of a [`DateFormat`].
@@ -76,7 +74,7 @@ impl TryFrom<Specification> for DateFormat {
                     Alternative::DefaultForms => Some(true),
                     Alternative::Epoch { exponent } => Some(*exponent == 0),
                     Alternative::Pattern(pattern) => pattern.has_only_digits().then_some(false),
-                    Alternative::Iso | Alternative::Unpadded(_) => None,
+                    Alternative::Iso => None,
                 });
         Ok(Self {
             specification,
@@ -96,7 +94,7 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
             ))
         })
     };
-    let alternative = match name.strip_prefix("strict_").unwrap_or(name) {
+    alternatives.push(match name.strip_prefix("strict_").unwrap_or(name) {
         "date_optional_time" | "date_optional_time_nanos" => Alternative::Iso,
         DateFormat::DEFAULT_FORMS_NAME => Alternative::DefaultForms,
         "epoch_millis" => Alternative::Epoch { exponent: 0 },
@@ -114,41 +112,12 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
         "date_time_no_millis" => compile_pattern("yyyy-MM-dd'T'HH:mm:ssXXX")?,
         "date_time" => compile_pattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX")?,
         _ => compile_pattern(name)?,
-    };
-    alternatives.push(alternative.clone());
+    });
     match name {
-        "date" => {
-            add_alternatives("yyyy-M-d", alternatives)?;
-            for text in ["yyyy-MM", "yyyy"] {
-                alternatives.push(Alternative::Unpadded(compile_pattern(text)?.into()));
-            }
-        }
-        "strict_date_time" => add_alternatives("date_time_no_millis", alternatives)?,
-        "date_optional_time"
-        | "date_optional_time_nanos"
-        | "date_time"
-        | "date_time_no_millis"
-        | "date_hour_minute_second"
-        | "year_month_day"
-        | "year_month"
-        | "hour_minute"
-        | "hour_minute_second" => alternatives.push(Alternative::Unpadded(alternative.into())),
-        _ => {}
+        "date" => add_alternatives("yyyy-M-d", alternatives),
+        "strict_date_time" => add_alternatives("date_time_no_millis", alternatives),
+        _ => Ok(()),
     }
-    Ok(())
-}
-
-/// Returns `text` with a zero before each single digit that precedes its fraction and its offset.
-fn pad_single_digits(text: &str) -> String {
-    let time_offset = text.find('T').unwrap_or(text.len());
-    let end = text[time_offset..].find(['.', ',', '+', '-']);
-    let (parts, remainder) = text.split_at(end.map_or(text.len(), |end| time_offset + end));
-    let mut padded = String::new();
-    for part in parts.split_inclusive(|character: char| !character.is_ascii_digit()) {
-        padded.extend((part.bytes().filter(u8::is_ascii_digit).count() == 1).then_some('0'));
-        padded.push_str(part);
-    }
-    padded + remainder
 }
 
 /// From semantics version 5, a negative fraction of a millisecond is rounded down, and not toward zero.
@@ -200,22 +169,6 @@ impl Alternative {
                 })
             }
             Self::Pattern(pattern) => pattern.parse_text(text, rounding),
-            Self::Unpadded(_) if semantics < SemanticsVersion::V5 => None,
-            Self::Unpadded(inner) => {
-                inner.parse_text(&pad_single_digits(text), rounding, semantics)
-            }
-        }
-    }
-
-    /// See [`DateFormat::has_offset`]. `text` matches this alternative.
-    fn has_offset(&self, text: &str) -> bool {
-        match self {
-            Self::Pattern(pattern) => pattern.has_offset(),
-            Self::DefaultForms | Self::Iso => text
-                .split_once(['T', 't', ' '])
-                .is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-'])),
-            Self::Epoch { .. } => false,
-            Self::Unpadded(inner) => inner.has_offset(text),
         }
     }
 
@@ -230,7 +183,6 @@ impl Alternative {
                 text.trim_end_matches('0').trim_end_matches('.').to_owned()
             }
             Self::Pattern(pattern) => pattern.format_millis(millis, offset_millis),
-            Self::Unpadded(inner) => inner.format_millis(millis, offset_millis),
         }
     }
 }
@@ -309,8 +261,13 @@ impl DateFormat {
         let is_match = |alternative: &&Alternative| {
             (alternative.parse_text(text, Rounding::Down, SemanticsVersion::CURRENT)).is_some()
         };
-        (self.alternatives.iter().find(is_match))
-            .is_some_and(|alternative| alternative.has_offset(text))
+        match self.alternatives.iter().find(is_match) {
+            Some(Alternative::Pattern(pattern)) => pattern.has_offset(),
+            Some(Alternative::DefaultForms | Alternative::Iso) => text
+                .split_once(['T', 't', ' '])
+                .is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-'])),
+            Some(Alternative::Epoch { .. }) | None => false,
+        }
     }
 
     /// Parses the text of a JSON number.
@@ -414,50 +371,8 @@ mod tests {
 
     /// The expected values of version 5 are those of OpenSearch 3.5.
     #[test]
-    fn version_5_reads_single_digits_and_rounds_negative_fractions_down() {
+    fn version_5_rounds_negative_fractions_down() {
         for (format, text, expected_v4, expected_v5) in [
-            (
-                "date_optional_time",
-                "2024-2-9",
-                None,
-                Some(1_707_436_800_000),
-            ),
-            (
-                "date_optional_time",
-                "2024-2",
-                None,
-                Some(1_706_745_600_000),
-            ),
-            (
-                "date_optional_time",
-                "2024-2-9T1:2:3.5Z",
-                None,
-                Some(1_707_440_523_500),
-            ),
-            (
-                "date_optional_time",
-                "2024-2-9T1:2+01",
-                None,
-                Some(1_707_436_920_000),
-            ),
-            ("date_optional_time", "2024-2-9T1:2:3+1:00", None, None),
-            ("date_optional_time", "2024-2-30", None, None),
-            ("strict_date_optional_time", "2024-2-9", None, None),
-            ("date", "2024-02", None, Some(1_706_745_600_000)),
-            (
-                "date||epoch_millis",
-                "2024",
-                Some(2024),
-                Some(1_704_067_200_000),
-            ),
-            ("strict_date", "2024-02", None, None),
-            (
-                "date_time_no_millis",
-                "2024-2-9T1:2:3Z",
-                None,
-                Some(1_707_440_523_000),
-            ),
-            ("hour_minute", "1:2", None, Some(3_720_000)),
             (DEFAULT_TEXT, "-1.5", Some(-1), Some(-2)),
             (DEFAULT_TEXT, "-0.0005", Some(0), Some(-1)),
             (

@@ -61,7 +61,7 @@ impl<'a> FieldSources<'a> {
         };
         let mut live_field = field.with_stage(field_id, FieldStage::Live);
         live_field.replace_search_options(expected).is_ok()
-            && live_field == expected.with_inherited_options(field)
+            && live_field == *expected
             && self.sources.get(&field_id) == target.sources.get(&target_id)
             && field.list_index_definitions().all(has_same_definition)
             && self.schema.is_outdated_field(field) == target.schema.is_outdated_field(expected)

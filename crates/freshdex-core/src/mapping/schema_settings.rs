@@ -172,21 +172,8 @@ impl IndexDefinition {
 }
 
 impl Field {
-    /// Returns this field, which is parsed from a mapping, with the options of `existing` that no mapping determines.
-    pub(super) fn with_inherited_options(&self, existing: &Self) -> Self {
-        let mut field = self.clone();
-        if self.inherits_ignore_malformed() && existing.inherits_ignore_malformed() {
-            field.set_options(FieldOptions {
-                ignores_malformed: existing.get_options().ignores_malformed,
-                ..self.get_options().clone()
-            });
-        }
-        field
-    }
-
     /// Adopts the options of `updated`, which must index the same values.
     pub(super) fn replace_search_options(&mut self, updated: &Self) -> Result<()> {
-        let updated = updated.with_inherited_options(self);
         let (old, new) = (self.get_options(), updated.get_options());
         let mut options = FieldOptions {
             search_analyzer: new.search_analyzer.clone(),

@@ -199,16 +199,6 @@ impl Field {
         })
     }
 
-    /// Returns whether only [`Schema::extend_ignore_malformed`], and no mapping, can set `ignores_malformed`.
-    pub(crate) fn inherits_ignore_malformed(&self) -> bool {
-        let options = self.get_options();
-        matches!(
-            self.kind,
-            FieldKind::Text { .. } | FieldKind::Keyword { .. } | FieldKind::Boolean
-        ) && options.completion.is_none()
-            && options.child_role.is_none()
-    }
-
     /// Returns whether each source value that has the JSON type of the field's values is indexed as it is.
     pub fn keeps_source_values(&self) -> bool {
         let options = self.get_options();
@@ -222,21 +212,6 @@ impl Field {
 }
 
 impl Schema {
-    /// Applies `index.mapping.ignore_malformed` to the text fields, keywords and booleans that this schema has added to
-    /// `previous`. It needs cluster version 5.
-    pub fn extend_ignore_malformed(&mut self, previous: &Self) {
-        if self.settings.find_value("mapping.ignore_malformed") != Some(true) {
-            return;
-        }
-        let new_fields = self.fields.iter_mut().skip(previous.fields.len());
-        for field in new_fields.filter(|field| field.inherits_ignore_malformed()) {
-            field.set_options(FieldOptions {
-                ignores_malformed: true,
-                ..field.get_options().clone()
-            });
-        }
-    }
-
     /// Returns the analyzer that the settings define under `name`, or else the predefined one.
     pub fn find_analyzer(&self, name: &str) -> Result<TextAnalyzer> {
         Ok(TextAnalyzer::Pipeline(

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::{FieldValue, MAX_KEYWORD_BYTES, create_value_error};
-use crate::schema::{Field, FieldKind};
+use crate::schema::Field;
 use crate::value_budget::ValueBudget;
 use crate::{Error, Result, Schema};
 
@@ -33,14 +33,7 @@ fn apply_options<'a>(
 ) -> Result<()> {
     match coerced {
         Ok(Some(FieldValue::String(text))) => analyze_string(schema, field, text, budget, sink),
-        // As in OpenSearch, a keyword that is too long fails its document.
-        Err(_)
-            if field.get_options().ignores_malformed
-                && !matches!(field.kind, FieldKind::Keyword { .. })
-                && !budget.is_exceeded() =>
-        {
-            Ok(())
-        }
+        Err(_) if field.get_options().ignores_malformed && !budget.is_exceeded() => Ok(()),
         _ => coerced.map(|value| value.into_iter().for_each(sink)),
     }
 }
