@@ -361,6 +361,18 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Starts a [`Self::reason`] that concerns one deleted index, and not the cluster.
+    pub const DELETED_INDEX_PREFIX: &str = "the history of the deleted index";
+
+    /// Removes the reason of a deleted index, and its effect on the health.
+    pub fn omit_deleted_indexes(&mut self) {
+        let is_deleted_index = |reason: &mut String| reason.starts_with(Self::DELETED_INDEX_PREFIX);
+        if self.reason.take_if(is_deleted_index).is_some() {
+            let healths = self.shards.iter().map(|shard| shard.health);
+            self.health = healths.min().unwrap_or(Health::Green);
+        }
+    }
+
     /// Returns the state of each node that has a [`NodeStatus::reason`], and a line that describes it.
     pub fn list_node_reasons(&self) -> impl Iterator<Item = (NodeState, String)> {
         self.node_states.iter().filter_map(|(name, node)| {

@@ -154,9 +154,13 @@ async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterSta
             "the cluster status is not available within {STATUS_TIMEOUT:?}"
         ))
     };
-    timeout(STATUS_TIMEOUT, request.api.service.get_cluster_status())
+    let mut status = timeout(STATUS_TIMEOUT, request.api.service.get_cluster_status())
         .await
-        .map_err(create_error)?
+        .map_err(create_error)??;
+    if IndexPermission::get_current().is_restricted() {
+        status.omit_deleted_indexes();
+    }
+    Ok(status)
 }
 
 /// The current catalog needs the store, and health must report its outage. It then uses this node's last catalog.
@@ -192,6 +196,7 @@ async fn fetch_index_status(
     let Some(patterns) = patterns.or(permission.is_restricted().then_some(&["*"][..])) else {
         return Ok((status, true));
     };
+    status.omit_deleted_indexes();
     let is_index_name = |name: &&str| status.shards.iter().any(|shard| shard.index == *name);
     let indexes = match status.nodes.is_empty() || patterns.iter().all(is_index_name) {
         true => Vec::new(),

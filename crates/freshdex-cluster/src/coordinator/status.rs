@@ -44,7 +44,8 @@ impl Coordinator {
                 .find_map(|(key, placement)| self.find_failure(key, placement.owner))?;
             let name = &state.index.definition.name;
             Some(format!(
-                "the history of the deleted index [{name}] lacks its last writes; repair it, or send DELETE /_freshdex/history/{name}: {failure}"
+                "{} [{name}] lacks its last writes; repair it, or send DELETE /_freshdex/history/{name}: {failure}",
+ClusterStatus::DELETED_INDEX_PREFIX
             ))
         })
     }
