@@ -7,3 +7,4 @@
 - **Cause:** the limit on the values and postings of one write is new in 0.4.0. A patch counts only the fields that it changes, and an import sends the whole row as one write. `restore_oversized` and `restore_unchecked` lift the other limits of a document, but not this one.
   An export of 0.3.0 can have such a row without any patch.
 - **Test:** `test_open_export_row_exceeds_write_limit.py`.
+- **No fix was built.** Lifting the limit for an import would let one row exhaust the node at every replay, which is what the limit prevents. Sending the row as several patches would expose partial rows and change its version.

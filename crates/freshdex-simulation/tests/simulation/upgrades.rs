@@ -11,14 +11,15 @@ use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
 use freshdex_core::service::WriteOrigin;
 use freshdex_simulation::catalog_changes::encode_rows;
-use freshdex_simulation::cluster::create_node_config;
+use freshdex_simulation::cluster::{Cluster, create_node_config};
+use freshdex_simulation::runner::run_long_simulation;
 use freshdex_simulation::store::{Method, StoreFault};
 use freshdex_wal::envelope::Format;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_state::{LEASE_PATH, decode_object, encode_lease_record, find_named_path};
-use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+use crate::{Fixture, SECOND, Topology, assert_seeds_pass, run_directed, run_directed_with_config};
 
 const TOPOLOGY: Topology = Topology {
     node_count: 3,
@@ -128,6 +129,35 @@ fn cluster_version_waits_for_a_node_that_left_before_a_full_stop() {
             "the version did not rise within {delay:?}"
         );
         Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the version has not risen")]
+fn known_issue_restart_postpones_the_cluster_version_after_a_node_has_left() {
+    assert_seeds_pass(1, |seed| {
+        run_long_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            sleep(5 * SECOND).await;
+            let old_version = cluster.wait_until_green().await?.cluster_version;
+            cluster.kill_node(2);
+            // The second round of restarts is halfway through the 10 minutes for which node 2 holds the version.
+            for _ in 0..2 {
+                for machine in [0, 1] {
+                    sleep(10 * SECOND).await;
+                    cluster.kill_node(machine);
+                    cluster.set_upgraded(machine, true);
+                    cluster.start_node(machine);
+                }
+                sleep(320 * SECOND).await;
+            }
+            let version = cluster.wait_until_green().await?.cluster_version;
+            ensure!(
+                version > old_version,
+                "known issue: the version has not risen"
+            );
+            Ok(())
+        })
     });
 }
 
