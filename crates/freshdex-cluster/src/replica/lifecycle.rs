@@ -265,15 +265,21 @@ impl Replica {
         let interval = log_policy.get_interval(context, &events.host.control_store);
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
             .with_duplicate_puts(context.config.duplicates_wal_puts);
-        // The coordinator prefers an open replica, so two that both deferred could exchange the shard forever.
-        let replay_bytes = match table {
-            ClaimedTable::Opened(_)
-                if context.state.get_cluster_version() >= ClusterVersion::V5 =>
-            {
-                (events.host).estimate_replay(&log, manifest.value.table.get_flushed_timestamp())
+        let flushed_timestamp = manifest.value.table.get_flushed_timestamp();
+        let may_defer = match (&table, &self.engine) {
+            (ClaimedTable::Opened(_), _) => true,
+            // A standby that has received nothing, as after a restart, replays the whole log too. The coordinator prefers
+            // an open replica, so two that deferred repeatedly could exchange the shard forever.
+            (ClaimedTable::Retained, Some(engine)) => {
+                engine.applied.is_none()
+                    && engine.history.get_last_timestamp() <= flushed_timestamp
+                    && !events.host.has_deferred_replay(key)
             }
-            _ => None,
+            _ => false,
         };
+        let replay_bytes = (may_defer && context.state.get_cluster_version() >= ClusterVersion::V5)
+            .then(|| events.host.estimate_replay(&log, flushed_timestamp))
+            .flatten();
         let deferred_bytes = replay_bytes.filter(|_| self.is_replay_deferred);
         self.is_replay_deferred = false;
         let reservation = deferred_bytes.and_then(|bytes| events.host.reserve_replay(bytes, false));
@@ -354,6 +360,7 @@ impl Replica {
             (ReplicaEvent::ReplayDeferred, ..) => {
                 tracing::warn!(shard = ?self.events.key, "the replay does not fit the memory; repeating it after other shards have flushed");
                 self.is_replay_deferred = true;
+                self.events.host.record_deferred_replay(self.events.key);
                 self.close_engine(context);
                 self.start_role(context);
             }

@@ -1,5 +1,5 @@
-//! Keeps the replays of the shards that a node takes over without an open replica within its memory. It needs
-//! cluster version 5.
+//! Keeps the replays of the shards that a node takes over within its memory, unless their standbys have received
+//! a part of the log. It needs cluster version 5.
 //!
 //! A replay applies its batches in steps, each of which first reserves its estimated output. A step that does not fit
 //! waits for the others. It cannot wait for a flush: a memtable is released only once the read timestamp has passed it,
@@ -8,6 +8,7 @@
 //!
 //! No batch is skipped or limited. A replay that does not fit although nothing is left to flush runs alone.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 
 use super::ReplicaHost;
 use super::write_capacity::{PLAIN_OUTPUT_FACTOR, compute_reservable_bytes, request_heap_space};
-use crate::catalog::Watermark;
+use crate::catalog::{ShardKey, Watermark};
 use crate::commit::record::ReplayedLog;
 use crate::commit::{CommittedBatch, Payload};
 use crate::rpc::Context;
@@ -47,6 +48,8 @@ pub(super) struct ReservationList {
     /// Each with its expiry time.
     reservations: Vec<(Weak<u64>, Time)>,
     last_grant_time: Time,
+    /// The shards whose replay this process has ever deferred.
+    deferred_keys: BTreeSet<ShardKey>,
 }
 
 pub(super) type ReplayReservations = Mutex<ReservationList>;
@@ -96,6 +99,14 @@ impl ReplicaHost {
         // Admission pressure has kept the former owner's memtables within that.
         let limit_bytes = self.config.max_unflushed_bytes.saturating_add(max_bytes);
         (total_bytes >= MIN_RESERVED_BYTES).then_some(total_bytes.min(limit_bytes))
+    }
+
+    pub(super) fn record_deferred_replay(&self, key: ShardKey) {
+        self.replay_reservations.lock().deferred_keys.insert(key);
+    }
+
+    pub(super) fn has_deferred_replay(&self, key: ShardKey) -> bool {
+        self.replay_reservations.lock().deferred_keys.contains(&key)
     }
 
     pub(super) fn count_replay_bytes(&self) -> u64 {
