@@ -9,4 +9,4 @@
   A bucket aggregation with children can now reach 2^32 rows in its buckets on one shard, and gets 400 there.
 - **Rejected:** a larger margin in the account, which would refuse [lone reads that fit](fuzzy-refusal.md) again.
 - **Test:** `tests/known_issues/test_script_value_memory.py`. Without the fix, the node exceeded its memory for many rows, and also for one row with 1,024 values whose script returns such a list for each.
-- **Cost:** a script that runs on 1,024 rows at once is run again for the rest of them after each full batch. The original search takes as long as its 655 million values need, instead of getting 400 or 429 on a small node.
+- **Cost:** a script that returns long lists [runs on fewer rows at once](script-batch-reruns.md). The original search takes as long as its 655 million values need, instead of getting 400 or 429 on a small node.

@@ -25,6 +25,8 @@ pub(super) struct ScriptColumn<'a> {
     has_floats: bool,
     /// Whether the results so far were all single values.
     expects_single_values: Cell<bool>,
+    /// The number of script runs up to the first result that the last full batch had no room for.
+    full_batch_run_count: Cell<usize>,
     keywords: Option<KeywordTable>,
     /// The part of the memory of `keywords` that is charged.
     charged_bytes: Cell<usize>,
@@ -46,6 +48,7 @@ impl<'a> ScriptColumn<'a> {
             input_attribute: input_field_id.map(open_attribute).transpose()?,
             has_floats: placeholder.is_float(),
             expects_single_values: Cell::new(true),
+            full_batch_run_count: Cell::new(usize::MAX),
             keywords: placeholder.dictionary.map(|_| KeywordTable::default()),
             charged_bytes: Cell::new(0),
         })
@@ -121,18 +124,29 @@ impl ComputedColumn for ScriptColumn<'_> {
             }
             self.expects_single_values.set(false);
         }
-        let result = self.script.visit_values(row_ids, &inputs, |index, value| {
-            match batch.push_value(row_ids[index], self.encode_value(value)?) {
-                true => Ok(()),
-                false => Err(Error::internal("the batch is full")),
+        // The script runs on a whole range at once, and its results after a full batch are discarded.
+        let mut start = 0;
+        while start < row_ids.len() {
+            let run_count = self.full_batch_run_count.get().max(start);
+            let range = start..start + run_count.min(row_ids.len() - start);
+            let inputs = inputs.get(range.clone()).unwrap_or_default();
+            let result =
+                (self.script).visit_values(&row_ids[range.clone()], inputs, |index, value| {
+                    if batch.push_value(row_ids[start + index], self.encode_value(value)?) {
+                        return Ok(());
+                    }
+                    self.full_batch_run_count.set(start + index + 1);
+                    Err(Error::internal("the batch is full"))
+                });
+            // That error only stops the script.
+            if batch.end_row_id.is_some() {
+                return Ok(());
             }
-        });
-        // That error only stops the script.
-        if batch.end_row_id.is_some() {
-            return Ok(());
+            result?;
+            start = range.end;
         }
         batch.end_row_id = field_values.end_row_id;
-        result
+        Ok(())
     }
 
     fn get_keywords(&self) -> Option<&KeywordTable> {
