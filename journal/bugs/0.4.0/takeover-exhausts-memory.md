@@ -16,4 +16,5 @@
 - **Test:** `test_takeover_memory.py`, which exceeded the memory before. The survivor now peaks at 813-827 MiB in that case, and at 643, 804 and 924 MiB with 3, 12 and 48 shards.
   A temporary build of the simulation limited every replay and reported a shortage in 3 s of each 4, for 1,300 seeds. Two of them found [a bug of cancelled splits](cancelled-split-loses-writes.md). Another 123 ended in the check of a copied store, which does not repeat a read of a shard without a table.
 - **Cost:** a deferred shard takes two more epochs, and is red until the others have flushed, for about 3 s in that test. Meanwhile requests that need it get 503 at once, as after the loss of a table file: an export fails, and a closed split is cancelled. A replay that fits only takes a lock per step.
-- **Not covered, and not reproduced:** a new standby applies its owner's stream without reservations, and the logs of all claimed shards are read at once. Three runs with one standby per shard peaked at 532-748 MiB.
+- **Found later:** [a restarted node](restart-replay-exhausts-memory.md), [a new standby](new-standby-exhausts-memory.md) and [a replay beside a point in time](replay-beside-point-in-time.md) were not covered.
+- **Not covered, and not reproduced:** the logs of all claimed shards are read at once. Three runs with one standby per shard peaked at 532-748 MiB.
