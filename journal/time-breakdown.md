@@ -35,6 +35,42 @@ Without the GET, the same model gives 66 / 86 ms. It leaves out that the shards 
 That is the limit at this request rate. No number of duplicate requests could take less than 30 ms.
 **The service level of 100 ms is below the model's p99**, so less CPU time cannot restore it while [the GET](bugs/0.4.0/rejected-coordinator-loses-write.md) follows the PUT.
 
+## The comparison of `d6c9b3c6`
+
+These are the runs behind the [current table](../docs/performance.md#one-machine). `d6c9b3c6` is 50 commits after `0524dea8`, and was measured with the method, the command and the seeds of the [next section](#after-the-later-fixes).
+0.3.0 ran first, and no run was discarded.
+
+| | `d6c9b3c6` | 0.3.0 |
+|---|---|---|
+| Writes/s | 251,452, 249,748, 249,740 | 250,454, 250,974, 250,523 |
+| Searches/s | 14,995, 14,983, 14,997 | 14,997, 14,951, 15,000 |
+| Refused, failed or wrong | 0, 0, 0 | 0, 0, 0 |
+| Write p50, ms | 112.6, 112.6, 113.2 | 80.9, 80.4, 81.4 |
+| Write p99 of the run, ms | 160.8, 148.5, 155.7 | 100.4, 97.8, 98.8 |
+| Write p99 of the first / second window, ms | 170.0 / 152.6, 138.2 / 157.7, 164.9 / 149.5 | 97.8 / 103.4, 97.8 / 97.8, 100.4 / 97.8 |
+| Mean `write_commit`, ms | 95.6, 95.9, 95.9 | 69.3, 69.5, 69.8 |
+| Mean `write_visibility`, ms | 10.3, 10.1, 10.3 | 8.6, 8.0, 8.3 |
+| Keyword p50, ms | 31.2, 31.4, 31.6 | 6.9, 6.7, 7.0 |
+| Search p99 of the worst window and class, ms | 45.6, 45.6, 46.3 | 19.8, 16.8, 16.0 |
+| Mean `read_visibility`, ms | 23.7, 23.8, 23.6 | 0.6, 0.5, 0.6 |
+| Recall@10 of `knn` | 0.988, 0.988, 0.988 | 1.000, 1.000, 1.000 |
+| Busy cores of the nodes | 19.29, 19.09, 19.52 | 15.52, 14.82, 14.80 |
+| Of those, `request` threads | 5.18, 5.13, 5.28 | 4.04, 3.93, 3.94 |
+| Of those, `http` threads | 5.02, 4.81, 5.03 | 3.89, 3.73, 3.72 |
+| Of those, `search` threads | 1.80, 1.81, 1.86 | 0, 0, 0 |
+| CPU time per write, µs | 60.8, 60.6, 61.6 | 46.5, 44.0, 43.9 |
+| CPU time per keyword search on the shards, µs | 386, 386, 395 | 370, 366, 354 |
+| Heap of a node, GiB | 2.4, 2.2, 2.3 | 2.1, 2.1, 2.2 |
+| PUT/s | 423, 420, 418 | 423, 420, 419 |
+| GET/s | 212, 211, 211 | 115, 114, 115 |
+| Start and load of the 8M rows, s | 41, 43, 43 | 53, 41, 41 |
+| Warnings and errors in the servers' log; their text was not kept | 2, 1, 2 | 0, 0, 0 |
+| CPU time that the host withheld during the load and the run, s | 0.9, 1.4, 3.5 | 1.8, 0.8, 0.9 |
+
+Against `0524dea8`, the medians have 8 ms more in the write p99 of the worst window, 4 ms more in that of the run, and 1% more busy cores. The ranges touch or overlap, and the two commits did not alternate, so this does not establish a regression.
+The mean stages of a write are within 1 ms of those of `4ea1be47`, so the higher p99 comes from the tail alone.
+The three thread classes above have 4.3 of the 4.5 additional cores. Neither these costs nor the lower recall were traced to a change, and the earlier comparisons on this page do not list the recall.
+
 ## After the later fixes
 
 `0524dea8` is 101 commits after `4ea1be47`. It alternated with 0.3.0 (`2236c5e1`), which ran first, on an otherwise idle 32-core AMD EPYC virtual machine, with default settings and no discarded run.
@@ -66,6 +102,7 @@ scripts/measure-node.sh --seed "$seed" --output-dir /dev/shm/peak --node-cpus "$
 
 Against the quietest run of `4ea1be47` below, the medians have **24 ms more in the write p99 and 13% more busy cores**. The write p50 is 2 ms higher, and the searches' latencies are equal.
 The two commits did not alternate with each other, but 0.3.0 had a write p99 of 98-99 ms and 15.0 cores in that comparison's quietest run and in this one's medians.
+Against 0.3.0, the medians have 32 ms more in the write p50, 57 ms more in the write p99 of the worst window, 25 and 30 ms more in the searches' p50 and p99, and 27% more CPU time.
 The growth was not traced to a change. The stages, the thread classes and `--trust-voters` were not measured on `0524dea8`.
 
 ## The comparison of `4ea1be47`
