@@ -205,6 +205,7 @@ ClusterStatus::DELETED_INDEX_PREFIX
     /// Returns why a shard that is not red is yellow.
     fn find_degradation_reason(
         &self,
+        now: Time,
         index: &IndexState,
         key: ShardKey,
         placement: &Placement,
@@ -216,7 +217,7 @@ ClusterStatus::DELETED_INDEX_PREFIX
         if let Some(failure) = self.find_child_failure(index, key) {
             return Some(format!("the split is delayed: {failure}"));
         }
-        let desired_count = self.count_desired_replicas(index);
+        let desired_count = self.count_desired_replicas(now, index);
         let serving_count = condition.serving_replicas.len();
         // A replica that moves serves until its replacement does.
         if placement.leaving.is_some() && serving_count >= desired_count {
@@ -252,14 +253,11 @@ ClusterStatus::DELETED_INDEX_PREFIX
             .find_map(|(child_key, child)| self.find_failure(child_key, child.list_replicas()))
     }
 
-    fn count_desired_replicas(&self, index: &IndexState) -> usize {
+    fn count_desired_replicas(&self, now: Time, index: &IndexState) -> usize {
         let node_count = self.state.members.len() - self.state.draining.len();
         get_desired_replica_count(
             index,
-            node_count.max(
-                self.membership
-                    .count_expected_nodes(self.last_planning_time),
-            ),
+            node_count.max(self.membership.count_expected_nodes(now)),
         )
     }
 
@@ -292,15 +290,17 @@ ClusterStatus::DELETED_INDEX_PREFIX
             .or_else(|| context.pool_losses.get(&key).cloned());
         let (health, reason) = match outage_reason {
             Some(reason) => (Health::Red, Some(reason)),
-            None => match self.find_degradation_reason(index, key, placement, &condition) {
-                Some(reason) => (Health::Yellow, Some(reason)),
-                None => (
-                    Health::Green,
-                    successor.map(|owner| {
-                        format!("{} is taking over the shard", self.get_member_name(owner))
-                    }),
-                ),
-            },
+            None => {
+                match self.find_degradation_reason(context.now, index, key, placement, &condition) {
+                    Some(reason) => (Health::Yellow, Some(reason)),
+                    None => (
+                        Health::Green,
+                        successor.map(|owner| {
+                            format!("{} is taking over the shard", self.get_member_name(owner))
+                        }),
+                    ),
+                }
+            }
         };
         let health = match &shard.warning {
             Some(_) => health.min(Health::Yellow),
@@ -340,7 +340,7 @@ ClusterStatus::DELETED_INDEX_PREFIX
                 && self.find_failure(key, placement.owner).is_some(),
             has_unknown_sizes: progress.shards[key.shard_id as usize].tiers.is_none(),
             unassigned_standby_count: self
-                .count_desired_replicas(index)
+                .count_desired_replicas(context.now, index)
                 .saturating_sub(1 + placement.standbys.len()),
             read_timestamp: progress.publication.read_timestamp,
             tiers: progress.shards[key.shard_id as usize]
