@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::pattern::{ISO_PATTERN, Pattern};
 use super::{NamedTimeZone, Rounding, parse_date};
 use crate::number::Decimal;
-use crate::operation::SemanticsVersion;
+use crate::semantics_version::SemanticsVersion;
 use crate::{Error, Result};
 
 const MAX_FORMAT_BYTES: usize = 1024;
