@@ -214,6 +214,10 @@ impl Candidate {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.renewal.request_heartbeats(context.now);
         } else if node_id == context.state.coordinator {
+            let contact_time = *self.host.last_contact_time.lock();
+            if context.now <= contact_time + TIMINGS.heartbeat_timeout {
+                context.coordinator_exit_time = Some(contact_time);
+            }
             // A firewall refuses too, so only later pongs show that this node is not the isolated one.
             self.pong_times.clear();
             self.start_election(context.now);

@@ -63,6 +63,8 @@ pub(super) struct OpenReplica {
     last_batches: BTreeMap<BatchId, Timestamp>,
     /// It has kept up with the acknowledged batches, so it does not depend on the store for them.
     is_in_sync: bool,
+    /// A failed coordinator can have acknowledged batches whose publication this node has missed.
+    may_have_missed_writes: bool,
     /// Set in a handover.
     tail: Option<TailReceiver>,
 }
@@ -137,11 +139,10 @@ impl OpenReplica {
                 inherited_through: engine.storage.get_manifest().get_inherited_timestamp(),
             },
             log_position: engine.storage.position_marker.get_table_position(),
-            // A failed coordinator can have acknowledged writes whose publication this node has missed.
-            is_in_sync: engine.is_in_sync(context)
-                && context
-                    .served_index_ids
-                    .contains(&engine.events.key.index_id),
+            is_in_sync: engine.is_in_sync(context),
+            may_have_missed_writes: !context
+                .served_index_ids
+                .contains(&engine.events.key.index_id),
         }
     }
 }
@@ -209,7 +210,16 @@ pub(super) async fn take_over_shard(
         cluster_version,
     );
     let read_early = async { replica.as_ref()?.read_early_log(events, store, epoch).await };
-    let (claim, early_log) = futures::join!(claim, read_early);
+    // These can prove a segment that is later than `early_log`, which only fails this attempt.
+    let read_late_requirements = async {
+        replica
+            .as_ref()
+            .filter(|replica| is_failover && replica.may_have_missed_writes)?;
+        Some(host.requirement_reads.read_index(host, store, &index).await)
+    };
+    let (claim, early_log, late_requirements) =
+        futures::join!(claim, read_early, read_late_requirements);
+    requirements = late_requirements.unwrap_or(requirements);
     if !matches!(tail.as_ref().and_then(TailReceiver::peek), Some(Ok(_))) {
         start_sealing();
     }

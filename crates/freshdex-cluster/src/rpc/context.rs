@@ -17,6 +17,7 @@ use crate::config::NodeConfig;
 use crate::flow::congestion::{Congestion, CongestionSample};
 use crate::flow::throttle::TransferThrottle;
 use crate::metrics::Metrics;
+use crate::timings::TIMINGS;
 
 /// Covers two pings of each peer.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,7 +59,10 @@ pub(crate) struct Context {
     joins: BTreeMap<NodeId, Join>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
     /// The indexes for which the coordinator of the current term has published a read timestamp above its predecessor's.
+    /// They carry over from a predecessor that this node has heard until its exit.
     pub served_index_ids: BTreeSet<IndexId>,
+    /// The time of the coordinator's last publication, if its address refused a connection right afterward.
+    pub coordinator_exit_time: Option<Time>,
     /// As last published by a coordinator.
     pub unhealthy_nodes: BTreeSet<NodeId>,
     /// The members that have refused a connection and sent no control message since, with that time on the lease clock.
@@ -105,6 +109,7 @@ impl Context {
             joins: BTreeMap::new(),
             publications: BTreeMap::new(),
             served_index_ids: BTreeSet::new(),
+            coordinator_exit_time: None,
             unhealthy_nodes: BTreeSet::new(),
             refusal_times: BTreeMap::new(),
             pool_losses: BTreeMap::new(),
@@ -337,7 +342,11 @@ impl Context {
             self.endpoint.index_watches.update_watches(&state);
         }
         if previous.term != state.term {
-            self.served_index_ids.clear();
+            // A later election suggests that a firewall has refused the connection.
+            let is_recent = |time: Time| self.now <= time + TIMINGS.lease_duration;
+            if !self.coordinator_exit_time.take().is_some_and(is_recent) {
+                self.served_index_ids.clear();
+            }
         }
         self.joins
             .retain(|node_id, _| state.members.contains_key(node_id));
