@@ -24,13 +24,15 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A script that assigns an integer parameter to a `Double` or `Long` gets 400](0.4.0/boxed-variable-refuses-parameter.md)
 - [A bulk with a reservation waits for a stalled standby](0.4.0/bulk-waits-for-standby.md)
 - [Cancelling the rebuild that had filled a cache freed nothing](0.4.0/cancelled-rebuild-keeps-cache-full.md)
+- [A split after a cancelled one lost acknowledged writes](0.4.0/cancelled-split-loses-writes.md)
 - [Case-insensitive ranges blocked the workers of large requests](0.4.0/case-folded-patterns-block-workers.md)
 - [With a history, each new field rewrote 17 definitions](0.4.0/catalog-grows-with-history.md)
 - [A dynamic template for every field refuses objects](0.4.0/catch-all-template-refuses-objects.md)
 - [A change by query deleted rows for a value that OpenSearch refuses or reads as a year](0.4.0/change-by-query-accepts-ambiguous-values.md)
-- [A change by query and a scripted upsert iterate an object in another order than Painless (open)](0.4.0/change-by-query-iterates-stored-order.md)
+- [A change by query and a scripted upsert iterate an object in another order than Painless](0.4.0/change-by-query-iterates-stored-order.md)
 - [A deletion of recent rows deleted a row of 1970](0.4.0/change-by-query-takes-1970-for-year.md)
-- [A change by query is refused for a `max_expansions` that it does not reach (open)](0.4.0/change-refuses-unreached-expansions.md)
+- [A change by query is refused for a -0.0 in a row that its `min_score` excludes (open)](0.4.0/change-refuses-row-below-min-score.md)
+- [A change by query is refused for a `max_expansions` that it does not reach](0.4.0/change-refuses-unreached-expansions.md)
 - [A change by query runs its filter's script on the rows that a comparison with 0 excludes](0.4.0/change-runs-script-on-excluded-zero.md)
 - [A change by query selected other rows than OpenSearch for `-0.0`, `min_score` and `max_expansions`](0.4.0/change-selects-uncertain-rows.md)
 - [Cheap searches starved gets and writes](0.4.0/cheap-searches-starve-gets.md)
@@ -52,12 +54,16 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [22 statements of the manual of 0.3.0 contradicted others](0.4.0/contradictions-in-the-manual.md)
 - [Failed GETs on the coordinator stopped writes for a minute](0.4.0/coordinator-get-failures-stop-writes.md)
 - [Deleting a snapshot also deleted its copy in another repository](0.4.0/copied-repository.md)
+- [An owner did not upload a table file again that was corrupt in the store](0.4.0/corrupt-file-not-uploaded-again.md)
 - [A corrupt table file that a snapshot found raised no alert](0.4.0/corrupt-file-without-alert.md)
 - [A corrupt manifest or segment raised no alert, and `_cat` called its shard started](0.4.0/corrupt-object-alert-stays-silent.md)
+- [`cross_fields` misses rows whose words are in fields with the same search analyzer](0.4.0/cross-fields-splits-groups.md)
+- [`search_after` over an `integer` and a `long` index skips the value 2147483647 (partly open)](0.4.0/cursor-skips-highest-integer.md)
 - [`search_after` skipped and repeated rows over several indexes](0.4.0/cursor-skips-rows-across-types.md)
 - [`export --skip-red-shards` saves nothing of an index that was restored from a damaged snapshot](0.4.0/damaged-restore-export.md)
 - [The Danish stemmer drops the last digit of model numbers](0.4.0/danish-stemmer-drops-digit.md)
-- [A delayed message with a jump of the cluster clock adds a later write to a restore (open)](0.4.0/delayed-clock-reading.md)
+- [During an upgrade, an upgraded node reads dates by other rules than its rows (open)](0.4.0/date-parsing-during-upgrade.md)
+- [A delayed message with a jump of the cluster clock adds a later write to a restore](0.4.0/delayed-clock-reading.md)
 - [A stall of `cluster/state` still used up `gc_deletes`](0.4.0/delayed-confirmation.md)
 - [A read that was delayed across a rebuild returned rows without the rebuilt field](0.4.0/delayed-snapshot-loses-rebuilt-field.md)
 - [A delete by query on a full cache blocked its own deletes](0.4.0/delete-by-query-blocks-itself-on-full-cache.md)
@@ -65,28 +71,30 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [With many shards, a deleted clone kept its source's purged values](0.4.0/deleted-clone-keeps-source-files.md)
 - [Deleting an index with a history did not cancel its restore](0.4.0/deleted-index-keeps-restoring.md)
 - [A retained deleted index stopped the collection of later ones](0.4.0/deleted-index-never-collected.md)
+- [A deleted red index with a history blocks drains, while health and `inspect` show no problem (partly open)](0.4.0/deleted-red-index.md)
 - [Deleting a running snapshot left its files in the repository](0.4.0/deleted-snapshot-leaves-files.md)
 - [A deleted snapshot returned, or succeeded without its files](0.4.0/deleted-snapshot-returns.md)
 - [An index that was deleted right after getting a history was lost](0.4.0/deletion-discards-new-history.md)
 - [An index that was deleted during a split could not be restored to a later time](0.4.0/deletion-during-split-refuses-restore.md)
-- [A descriptor that the repository refuses to return blocks all deletions (open)](0.4.0/denied-descriptor.md)
+- [A descriptor that the repository refuses to return blocks all deletions](0.4.0/denied-descriptor.md)
 - [Files that a repository refuses to return failed every later snapshot](0.4.0/denied-files-fail-snapshots.md)
 - [Health omitted a flush or merge whose upload kept failing](0.4.0/denied-upload-keeps-health-green.md)
 - [DFS misjudges whether nested text is scored](0.4.0/dfs-misjudges-nested-text.md)
 - [`dfs_query_then_fetch` scores expanded words with each shard's statistics](0.4.0/dfs-uses-shard-statistics.md)
-- [An empty cache refuses a bulk whose files take under half of it (open)](0.4.0/disk-demand-exceeds-flush.md)
+- [An empty cache refuses a bulk whose files take under half of it](0.4.0/disk-demand-exceeds-flush.md)
 - [At cluster version 3, scripts with dotted keys deleted rows](0.4.0/dotted-default-deletes-row-during-upgrade.md)
 - [A drained coordinator won every election on a slow store (partly fixed)](0.4.0/drained-coordinator-wins-on-slow-store.md)
 - [The shown `earliest_time` was often outside the history](0.4.0/earliest-time-expires.md)
 - [A real time in the first seconds of 1970 refused searches with a year number](0.4.0/early-date-refuses-searches.md)
 - [Thousands of indexes cause repeated elections on a starved CPU (open)](0.4.0/elections-with-starved-cpu.md)
 - [A wrongly empty listing deleted a history, or all snapshots of a repository](0.4.0/empty-listings.md)
-- [A rebuild that enables an object indexes none of its stored values (open)](0.4.0/enabled-object-misses-rows.md)
+- [A rebuild that enabled an object indexed none of its stored values](0.4.0/enabled-object-misses-rows.md)
 - [A search read an excluded index through an alias](0.4.0/exclusion-ignored-with-alias.md)
 - [`exists` ignored a stored child, so a deletion removed its row](0.4.0/exists-ignores-stored-child.md)
 - [`must_not exists` deleted a row with a long stored value](0.4.0/exists-trusts-partial-multi-field.md)
 - [One bulk into `search_as_you_type` or n-grams exhausted the memory at every replay](0.4.0/expanding-bulk-crash-loop.md)
 - [An export's column of a `nested` field had only the first child](0.4.0/export-keeps-first-nested-child.md)
+- [An export with a row that patches have built cannot be imported into its own cluster (open)](0.4.0/export-row-exceeds-write-limit.md)
 - [An ordinary facet got 429 on an idle node](0.4.0/facet-refusal.md)
 - [A failed `if_seq_no` hides a bulk's cost, so it is applied in part or exhausts the memory](0.4.0/failed-condition.md)
 - [A failed rebuild changed matches and scores](0.4.0/failed-rebuild-changes-matches.md)
@@ -107,8 +115,11 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A fuzzy search of a keyword leaves the exact match off the first page](0.4.0/fuzzy-keyword-omits-exact-match.md)
 - [A fuzzy search got 429 on a node at 60% of its memory](0.4.0/fuzzy-refusal.md)
 - [Searches exhausted a node's memory between their reads of shards](0.4.0/gateway-memory.md)
+- [Health is green without any standby after the loss of two of three nodes](0.4.0/green-without-standby.md)
 - [A bulk in flight that enlarges many rows tears a bulk with few scripts per row](0.4.0/growth-of-many-rows.md)
 - [`wait_for_nodes` counted a node that had exited](0.4.0/health-counts-stopped-node.md)
+- [Health turns yellow for moments long after the loss of two nodes](0.4.0/health-flickers-after-losses.md)
+- [The health of every index names another tenant's deleted red index](0.4.0/health-reveals-deleted-index.md)
 - [A history kept a purged value for up to twice its retention](0.4.0/history-keeps-value-twice-as-long.md)
 - [A history that was acknowledged late in a split had no restore point](0.4.0/history-set-during-split-is-empty.md)
 - [Odd markup blocked apply for minutes](0.4.0/html-strip-blocks-apply.md)
@@ -129,6 +140,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`knn_score` scores `cosinesimil` twice as high as OpenSearch 3.5](0.4.0/knn-score-doubles-cosine.md)
 - [`knn_score` omits the matches that have no vector](0.4.0/knn-score-omits-rows-without-vector.md)
 - [One bulk that exceeded the free space stopped all writes and deletes](0.4.0/large-bulk-exceeds-cache-forever.md)
+- [`GET /{index}` shows a limited key the aliases that it does not cover](0.4.0/large-definition-reveals-aliases.md)
 - [The last key of the key file could not be revoked](0.4.0/last-removed-key-stays-valid.md)
 - [A late PUT of a corrupt chunk gave a false `SUCCESS`](0.4.0/late-corrupt-chunk.md)
 - [Late kills repeated the retry of a quarantined index without end](0.4.0/late-kills-repeat-quarantine.md)
@@ -136,17 +148,27 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Leads of the tester of the fixes to backups](0.4.0/leads-of-backup-fixes.md)
 - [Leads of the clients tester](0.4.0/leads-of-clients.md)
 - [Leads of the core tester](0.4.0/leads-of-core.md)
+- [What the tester of the fixes to scripts, dates and rebuilds ran](0.4.0/leads-of-date-and-rebuild-fixes.md)
+- [Leads of the last clients tester](0.4.0/leads-of-last-client-tests.md)
+- [Leads of the last core tester](0.4.0/leads-of-last-core-tests.md)
+- [Leads of the last operator tester](0.4.0/leads-of-last-operator-tests.md)
 - [Leads of the tester of the fixes to bulks and memory](0.4.0/leads-of-memory-fixes.md)
+- [Leads of the tester of the memory limits](0.4.0/leads-of-memory-limits.md)
 - [Leads of the operator's tools tester](0.4.0/leads-of-operator-tools.md)
 - [Leads of the tester of the fixes to deletes, scrolls and confirmations](0.4.0/leads-of-protocol-fixes.md)
 - [Leads of the tester of the fixes to rebuilds, restores and health](0.4.0/leads-of-rebuild-fixes.md)
 - [Leads of the tester of the fixes to scores and scripts](0.4.0/leads-of-script-fixes.md)
+- [Leads of the tester of the fixes to takeovers, deletes and scrolls](0.4.0/leads-of-takeover-fixes.md)
 - [A killed gateway's reservation refuses other bulks for 40 s](0.4.0/leaked-reservation.md)
 - [A lenient change by query refused a barcode beside an `integer` field](0.4.0/lenient-change-refused.md)
+- [Named date formats refuse single digits, and `date` refuses a month (open)](0.4.0/lenient-date-spellings-refused.md)
+- [`more_like_this` with a text and several `fields` matches other rows](0.4.0/liked-text-counts-once-per-field.md)
 - [A lost descriptor blocked the deletion of every other snapshot](0.4.0/lost-descriptor-blocks-deletions.md)
 - [A lost link and its marker dropped segments that the shared log still had](0.4.0/lost-link-drops-shared-segments.md)
 - [A snapshot whose repository was gone could not be deleted](0.4.0/lost-repository-pins-forever.md)
 - [A table file that was lost in a split stopped the writes of all shards](0.4.0/lost-table-blocks-split.md)
+- [Text fields, keywords and booleans ignore a change of `index.mapping.ignore_malformed`](0.4.0/malformed-setting-change.md)
+- [`index.mapping.ignore_malformed` does not cover text, keywords and booleans (open)](0.4.0/malformed-setting-omits-field-types.md)
 - [A map entry that is its own value aborted every node](0.4.0/map-entry-cycle-aborts-nodes.md)
 - [`FreshdexMergeLagHigh` fires on a healthy cluster with 16 or more indexes](0.4.0/merge-lag-of-quiet-shard.md)
 - [A flush and a snapshot never ended while a manifest was missing](0.4.0/missing-manifest-blocks-flush.md)
@@ -156,15 +178,16 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [`matched_queries` names a clause that only an excluded child matches](0.4.0/nested-name-reports-other-child.md)
 - [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
 - [Deleting a snapshot erased a repository below `snapshots/`](0.4.0/nested_repository_deleted.md)
+- [A drain or a new standby after one admitted bulk exhausts the receiving node's memory (open)](0.4.0/new-standby-exhausts-memory.md)
 - [A completed rebuild got 504 if another one started within 100 ms](0.4.0/next-rebuild-hides-outcome.md)
 - [An unchanging patch was an update during a rebuild](0.4.0/noop-patch-updates-during-rebuild.md)
-- [A new export of a 0.1.0 cluster does not import into an index with its mapping (open)](0.4.0/old-export-existing-index.md)
+- [A new export of a 0.1.0 cluster did not import into an index with its mapping](0.4.0/old-export-existing-index.md)
 - [In an index from before 0.2.0, a search of a `copy_to` target silently misses rows (open)](0.4.0/old-index-misses-copied-address.md)
 - [An index of 0.1.0 with `index_phrases` refuses write blocks, analyzers and rebuilds](0.4.0/old-index-refuses-settings.md)
 - [An overloaded shard applied bulks in part](0.4.0/overloaded-shard-tears-bulk.md)
-- [A small node refuses writes for memory that its data do not use (open)](0.4.0/overwrites-exhaust-heap.md)
+- [A small node refuses writes for memory that its data do not use](0.4.0/overwrites-exhaust-heap.md)
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
-- [A page counts as delivered before its forwarding node has sent it (open)](0.4.0/page-reported-before-sent.md)
+- [A page counts as delivered before its forwarding node has sent it](0.4.0/page-reported-before-sent.md)
 - [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
 - [A bulk of plain patches is applied in part after scripts have changed its rows' children](0.4.0/patched-children.md)
@@ -176,21 +199,24 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A plain bulk of 4.5 MB was applied in part, and elasticdump dropped rows](0.4.0/plain-bulk-applied-in-part.md)
 - [A scroll or point in time outlived its index](0.4.0/point-in-time-reads-deleted-index.md)
 - [A point in time refuses the documented sort key `_shard_doc`](0.4.0/point-in-time-refuses-shard-doc.md)
-- [A bulk's patch of one coordinate gets 429 if a new field follows it (open)](0.4.0/point-patch-before-new-field.md)
+- [A bulk's patch of one coordinate gets 429 if a new field follows it](0.4.0/point-patch-before-new-field.md)
 - [A patch of one coordinate gets 400 beside a new field](0.4.0/point-patch-refusal.md)
 - [A lost object of a pool lost acknowledged writes silently (partly open)](0.4.0/pools-lose-writes.md)
 - [A phrase prefix under `index_prefixes` ranked by words outside of the phrase](0.4.0/prefix-ranking.md)
 - [A prefix without a token matched nothing in `query_string`](0.4.0/prefix-without-token-matches-nothing.md)
 - [After a split, a purge returned 200 and kept the deleted row](0.4.0/purge-after-split-keeps-row.md)
-- [During an upgrade, a purge keeps a replaced value if another rebuild follows a cancelled one (open)](0.4.0/purge-during-upgrade.md)
+- [During an upgrade, a purge kept a replaced value if another rebuild followed a cancelled one](0.4.0/purge-during-upgrade.md)
 - [A purge kept a replaced value after a cancelled rebuild](0.4.0/purge-keeps-retired-value.md)
 - [A purge keeps a replaced value if another rebuild follows a cancelled one](0.4.0/purge-skips-retired-value.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
 - [opensearch-py's `Document.init()` fails at the second start](0.4.0/python-document-init-fails-on-restart.md)
+- [A query's `analyzer` is ignored for numbers, booleans and addresses](0.4.0/query-analyzer-skips-numbers.md)
 - [`query_string` reads `>5 north` and `The*` differently](0.4.0/query-string-differs-from-lucene.md)
 - [`minimum_should_match`, `phrase_slop` and `*` of a query string select other rows](0.4.0/query-string-options-select-other-rows.md)
+- [A query string with an `analyzer` requires `&` and stop words if it searches a keyword](0.4.0/query-string-requires-stop-word.md)
+- [Rare differences of text queries (open)](0.4.0/rare-differences-of-text-queries.md)
 - [During an upgrade, a node without the store refused every read and stayed ready](0.4.0/ready-node-refuses-reads-during-upgrade.md)
-- [A write during a rebuild maps fields that contradict the rebuild's mapping (open)](0.4.0/rebuild-accepts-unfit-write.md)
+- [A write during a rebuild mapped fields that contradicted the rebuild's mapping](0.4.0/rebuild-accepts-unfit-write.md)
 - [The 403 of a rebuild named another index](0.4.0/rebuild-error-names-index.md)
 - [A rebuild into n-grams exhausted a node with many shards](0.4.0/rebuild-into-ngrams-crash-loop.md)
 - [The repair of year numbers skipped a rebuilt `date` field](0.4.0/rebuild-keeps-year-millis.md)
@@ -200,6 +226,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A completed rebuild left out a field that was added during its first pass](0.4.0/rebuild-skips-field-added-meanwhile.md)
 - [Each rebuild kept its synonyms in memory for good](0.4.0/rebuilds-grow-definition-oom.md)
 - [A merge that did not fit made all nodes unhealthy in turn](0.4.0/reclamation-fills-disk-forever.md)
+- [`_cat/recovery` listed nothing while a restore copied files](0.4.0/recoveries-omit-restore.md)
 - [Bulks to a red index stalled the bulks to healthy indexes](0.4.0/red-index-blocks-other-indexes.md)
 - [A default bulk of `search_as_you_type` text gets 413 although it fits](0.4.0/refused-chunk.md)
 - [An empty alternative and `\s` of a regular expression match other rows](0.4.0/regexp-differs-from-lucene.md)
@@ -210,18 +237,23 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A replaced coordinator confirmed a segment in the place of a lost seal](0.4.0/rejected-coordinator-loses-write.md)
 - [A node kept a token that the store rejected](0.4.0/rejected_token_not_renewed.md)
 - [A clock that was behind added later writes to a restore of a history from 0.3.0](0.4.0/released-clock-readings.md)
-- [A row with a year and a time in the first 10 seconds of 1970 refuses searches for good (open)](0.4.0/repaired-year-beside-early-time.md)
+- [A row with a year and a time in the first 10 seconds of 1970 refuses searches for good](0.4.0/repaired-year-beside-early-time.md)
 - [A repeated change of an alias did not wait for its former write index](0.4.0/repeated-alias-change-skips-barrier.md)
 - [A repeated removal of an alias got 404 before earlier writes had committed](0.4.0/repeated-alias-removal-skips-barrier.md)
-- [During an upgrade, a repeated deletion removes another cluster's snapshot (open)](0.4.0/repeated-deletion-during-upgrade.md)
+- [During an upgrade, a repeated deletion removes another cluster's snapshot](0.4.0/repeated-deletion-during-upgrade.md)
+- [A takeover's replay exhausts the memory beside a point in time (open)](0.4.0/replay-beside-point-in-time.md)
+- [A lost replay point keeps `export --skip-red-shards` from saving the intact shards (open)](0.4.0/replay-point-blocks-export.md)
 - [A cluster with another list of endpoints deleted objects of a shared repository](0.4.0/repository-endpoints.md)
 - [A backup went into the cluster's own bucket](0.4.0/repository_ignores_bucket.md)
 - [`knn` in `rescore` ignores the alias's filter](0.4.0/rescore-knn-ignores-alias-filter.md)
+- [Each restart postpones the cluster version by 10 minutes after an old node has left (open)](0.4.0/restart-delays-cluster-version.md)
+- [A restarted node replays its own shards without a reservation, and exhausts its memory](0.4.0/restart-replay-exhausts-memory.md)
 - [A wall clock that had been behind made a restore include later writes](0.4.0/restore-after-clock-correction.md)
 - [A restore during an upgrade made the catalog unreadable for the old nodes](0.4.0/restore-during-upgrade.md)
 - [A restore to a time returned an earlier index of that name](0.4.0/restore-gets-earlier-index.md)
 - [A restore to a time got a later mapping and later settings](0.4.0/restore-gets-later-definition.md)
 - [A restore to a time had a later write of a node that had missed an election](0.4.0/restore-has-write-of-isolated-node.md)
+- [A restore to a time returns a deleted index whose name is an alias at that time](0.4.0/restore-of-alias-name.md)
 - [Restoring 500 small indexes put the node into a crash loop](0.4.0/restore-of-many-indexes-oom.md)
 - [A restored shard never left a node that could not open it](0.4.0/restore-on-small-cache.md)
 - [A restore and the deletion of its snapshot both succeeded](0.4.0/restore-races-snapshot-deletion.md)
@@ -236,19 +268,27 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
 - [A resumed snapshot reported SUCCESS with a corrupt chunk](0.4.0/resumed-copy.md)
 - [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
+- [A cache that returns after a takeover reports no loss (open)](0.4.0/returning-cache-reports-no-loss.md)
 - [Bulks of counters starve a large write of their row](0.4.0/row-conflict-starves-write.md)
 - [Searches of rows with many values ignored their deadline](0.4.0/row-work-ignores-deadline.md)
+- [Rows changed after a task's id had become a 404](0.4.0/rows-change-after-task-is-missing.md)
 - [`helpers.scan` returned 200 of 600 rows after a pause](0.4.0/scan-ends-early-after-pause.md)
 - [A small bulk of appending scripts exhausted the memory at every replay](0.4.0/script-append-bulk-crash-loop.md)
+- [An aggregation's script is slow for rows that return long lists (open)](0.4.0/script-batch-reruns.md)
 - [An invalid script of 1 KB blocked an HTTP thread](0.4.0/script-cast-parse-hangs-node.md)
 - [Scripts stored other values than Painless for subnormal numbers and surrogate halves](0.4.0/script-extreme-values-differ.md)
 - [A script filter of `function_score` lost the best hits](0.4.0/script-filter-drops-best-hits.md)
 - [Supported script methods returned other values than Painless](0.4.0/script-library-differs-from-painless.md)
 - [A removed map entry lost its value](0.4.0/script-map-entry-loses-value.md)
 - [A script's maps had another order than in Painless, and some failing scripts ran](0.4.0/script-maps-differ-from-painless.md)
+- [During an upgrade, an upgraded node stores a script's result in the former order of a map (open)](0.4.0/script-order-during-upgrade.md)
 - [Capitalizing a title destroyed a leading emoji](0.4.0/script-replaces-surrogate-half.md)
-- [An aggregation's script values exhaust a node of 2 GiB again (open)](0.4.0/script-values-exhaust-memory.md)
+- [An aggregation's script values exhaust a node of 2 GiB again](0.4.0/script-values-exhaust-memory.md)
+- [A scroll gets 400 while its alias has two indexes (open)](0.4.0/scroll-refuses-alias-of-two-indexes.md)
+- [A shard still seals beside a flush that proves a loss, if the flushed shard keeps its replay point (open)](0.4.0/seal-beside-lost-outcome.md)
+- [A shard seals its log although another shard's flush proves a loss, and the repair fails (partly open)](0.4.0/seal-ignores-flushed-sibling.md)
 - [`search_after` skipped rows if the sort field's type differed](0.4.0/search-after-mixed-types.md)
+- [`FreshdexSearchLatencyHigh` fires on every healthy cluster with default flags](0.4.0/search-alert-always-fires.md)
 - [Concurrent bulks into `search_as_you_type` exhausted the memory](0.4.0/search-as-you-type-load-oom.md)
 - [Leads about searches](0.4.0/search-leads.md)
 - [The scripts of one search exhausted a node's memory](0.4.0/search-script-memory-oom.md)
@@ -263,9 +303,10 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A snapshot of an upgraded cluster stopped the backups of a cluster of 0.3.0](0.4.0/shared-repository-of-two-releases.md)
 - [Threads that share a scroll got the same pages](0.4.0/shared-scroll.md)
 - [With a short `gc_deletes`, a bulk for two indexes gets 504 without a fault](0.4.0/short-delete-retention.md)
+- [`more_like_this` ranks common keywords above a rare one](0.4.0/similar-rows-ignore-rare-keywords.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file (partly open)](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
-- [Slow deletes extend `gc_deletes` by more than half (open)](0.4.0/slow-deletes-extend-retention.md)
+- [Slow deletes extend `gc_deletes` by more than half](0.4.0/slow-deletes-extend-retention.md)
 - [Shards still move 15 s after a fault on a store with a limit per key (open)](0.4.0/slow-rebalancing-with-key-limit.md)
 - [A few errors make a restore from a slow repository start over repeatedly](0.4.0/slow-repository.md)
 - [A full cache kept its standbys although other nodes had the space](0.4.0/small-cache-keeps-standbys.md)
@@ -282,6 +323,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A sort by `sum` treated all sums above 2^63 as equal](0.4.0/sort-by-sum-saturates.md)
 - [A bulk of scalar patches is applied in part under a multi-valued sort index](0.4.0/sort-index-tears-bulk.md)
 - [Two sorts over several indexes get 400](0.4.0/sorts-over-several-indexes-get-400.md)
+- [A script that iterates over `ctx._source` stores another value than Painless (partly fixed)](0.4.0/source-order-changes-result.md)
 - [The recovery of a full cache left its shard red](0.4.0/space-recovery-leaves-shard-red.md)
 - [With a limit per key, a split with a merge backlog refused writes for over 10 s](0.4.0/split-refuses-writes-with-key-limit.md)
 - [A scroll skipped a page after a store stall](0.4.0/stalled-scroll-skips-page.md)
@@ -295,13 +337,15 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A store stall used up `gc_deletes`](0.4.0/store-stall-expires-delete.md)
 - [Leads of the stress tester](0.4.0/stress-leads.md)
 - [Health stays green while no flush can be uploaded](0.4.0/stuck-flush-keeps-health-green.md)
-- [A takeover after one admitted bulk exhausts the new owner's memory (open)](0.4.0/takeover-exhausts-memory.md)
+- [Suggesters and `more_like_this` miss the values of nested children](0.4.0/suggesters-miss-nested-values.md)
+- [A takeover after one admitted bulk exhausts the new owner's memory](0.4.0/takeover-exhausts-memory.md)
 - [A template silently drops `norms: false`](0.4.0/template-drops-norms.md)
 - [A failed creation showed a limited key the aliases of a template](0.4.0/template-error-names-foreign-alias.md)
 - [A limited key cancelled the operator's rebuild](0.4.0/tenant-cancels-operator-rebuild.md)
 - [A limited key was refused its own index and alias](0.4.0/tenant-key-refused-own-index.md)
 - [Leads of the clients, core and operator's tools testers](0.4.0/tester-leads.md)
 - [`top_hits` ignores `rescore`](0.4.0/top-hits-ignores-rescore.md)
+- [A standby that trails passes for one in sync, and a lost segment tears a bulk (partly open)](0.4.0/trailing-standby-tears-bulk.md)
 - [The tries of fuzzy words and the codes of filtered `knn` counted toward no limit](0.4.0/tries-and-codes-count-toward-no-limit.md)
 - [A bulk of unique terms exhausts a node's memory, again at its replay](0.4.0/unique-terms.md)
 - [Which events no node can prevent](0.4.0/unpreventable-events.md)
@@ -312,6 +356,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [An unfinished upgrade accepted scripts that it ran wrongly](0.4.0/upgrade-guard-misses-scripts.md)
 - [During an upgrade, a script that copies a map of `params` got 400](0.4.0/upgrade-guard-refusal.md)
 - [After the upgrade, a search for a year as a number missed the rows that 0.3.0 found](0.4.0/upgrade-hides-year-number-rows.md)
+- [Dates that 0.3.0 has ignored or read differently stay wrong after the upgrade](0.4.0/upgrade-keeps-old-date-readings.md)
 - [After an upgrade from cluster version 2, untouched rows start to match (open)](0.4.0/upgrade-repair-changes-matches.md)
 - [Two repairs in the changelog repaired nothing](0.4.0/upgrade-repairs-without-effect.md)
 - [During an upgrade, a scan ends early again after a short pause](0.4.0/upgrade-scroll-skips-page.md)
