@@ -714,6 +714,17 @@ fn split_waits_while_a_parent_reports_segments_that_were_put_back() {
 /// The standby misses a batch together with its publication, so it knows of no write that it lacks.
 #[test]
 fn trailing_standby_of_a_failed_coordinator_detects_a_lost_segment() {
+    check_trailing_standby(false);
+}
+
+#[test]
+#[should_panic(expected = "was taken over without a lost segment")]
+fn known_issue_rejected_standby_of_a_crashed_coordinator_misses_a_lost_segment() {
+    check_trailing_standby(true);
+}
+
+/// If `is_rejected`, a firewall refuses only the standby's connections to the coordinator, which then crashes.
+fn check_trailing_standby(is_rejected: bool) {
     let topology = Topology {
         node_count: 3,
         shard_count: 3,
@@ -738,11 +749,19 @@ fn trailing_standby_of_a_failed_coordinator_detects_a_lost_segment() {
 
         let earlier_objects = cluster.store.list_objects();
         let (others, loss) = ([owner, sibling_owner], LinkFault::Lose(1.0));
-        (cluster.network).add_partition(&[standby], &others, loss, 2 * SECOND);
+        let others = &others[..if is_rejected { 1 } else { 2 }];
+        (cluster.network).add_partition(&[standby], others, loss, 2 * SECOND);
+        if is_rejected {
+            cluster.network.refuse_connections(owner, &[standby]);
+        }
         let write = workload.send_write_to_shards(&coordinator, &shard_ids, 0);
         ensure!(write.await, "the write failed");
-        cluster.kill_node(owner);
-        sleep(SECOND / 4).await;
+        if is_rejected {
+            cluster.crash_process(owner);
+        } else {
+            cluster.kill_node(owner);
+            sleep(SECOND / 4).await;
+        }
         let directory = format!("indexes/{}/{}/wal/", workload.index.id, shard.shard);
         let mut segments = cluster.store.list_objects();
         segments
