@@ -11,6 +11,7 @@ mod semantics_version_2;
 mod semantics_version_3;
 mod semantics_version_4;
 mod version_4;
+mod version_5;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;

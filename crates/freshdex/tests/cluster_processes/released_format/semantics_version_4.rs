@@ -26,7 +26,7 @@ const CHILD_PATCH: &str =
     "for (v in ctx._source.variants) { if (v.sku == params.sku) { v.stock = params.stock } }";
 
 /// Version 5 has changed the methods that they call. `$` stands for the source.
-const SCRIPTS: [&str; 11] = [
+pub const SCRIPTS: [&str; 11] = [
     "def m = $.m; for (e in new ArrayList(m.entrySet())) { m.remove(e.key); m[e.key.toLowerCase()] = e.value } $.r = m",
     "$.r = $.m.keySet(); $.m.remove('A')",
     "$.r = ['A': 1, 'B': 2].keySet().equals(['B': 2, 'A': 1].keySet())",
@@ -41,7 +41,7 @@ const SCRIPTS: [&str; 11] = [
 ];
 
 /// It has aborted release 0.3.0.
-const CYCLIC_SCRIPT: &str =
+pub const CYCLIC_SCRIPT: &str =
     "def s = ['w': 1]; for (e in s.entrySet()) { s[e.getKey()] = e } ctx._source.r = s.toString()";
 
 /// By index, when the node aborted.
@@ -95,7 +95,7 @@ async fn crash_loop_of_the_release_opens_with_every_acknowledged_result() -> Res
     check_indexes(&cluster, &answers).await
 }
 
-async fn create_index(client: &Client, name: &str, mut body: Value) -> Result<()> {
+pub async fn create_index(client: &Client, name: &str, mut body: Value) -> Result<()> {
     body["settings"]["number_of_shards"] = json!(1);
     (client.send_request(Method::PUT, &format!("/{name}"), body)).await?;
     Ok(())
@@ -108,12 +108,12 @@ async fn send_items(client: &Client, index: &str, items: &[(&str, &str, Value)])
     Ok(())
 }
 
-fn create_child_patch(prefix: &str, sku: &str, stock: u32) -> Value {
+pub fn create_child_patch(prefix: &str, sku: &str, stock: u32) -> Value {
     let params = json!({"sku": sku, "stock": stock});
     json!({"script": {"source": format!("{prefix}{CHILD_PATCH}"), "params": params}})
 }
 
-fn create_stock_search(stock: u32) -> Value {
+pub fn create_stock_search(stock: u32) -> Value {
     let query =
         json!({"nested": {"path": "variants", "query": {"term": {"variants.stock": stock}}}});
     json!({"query": query, "sort": "_id"})
@@ -208,7 +208,7 @@ async fn write_children(client: &Client) -> Result<()> {
 }
 
 /// Version 5 indexes these numbers as years.
-async fn write_years(client: &Client) -> Result<()> {
+pub async fn write_years(client: &Client) -> Result<()> {
     let properties =
         json!({"day": {"type": "date"}, "start": {"type": "date", "null_value": 2020}});
     create_index(
@@ -222,7 +222,7 @@ async fn write_years(client: &Client) -> Result<()> {
 }
 
 /// Version 5 counts the output of such appends toward a limit.
-async fn write_appends(client: &Client) -> Result<()> {
+pub async fn write_appends(client: &Client) -> Result<()> {
     create_index(client, "appends", json!({"mappings": {"dynamic": false}})).await?;
     let row = ("index", "1", json!({"history": "x".repeat(100_000)}));
     send_items(client, "appends", &[row]).await?;

@@ -27,6 +27,8 @@ use crate::fixture::*;
 const HISTORY_RETENTION_DAYS: u64 = 35;
 /// Enough for a node to pool its logs, and for a catalog in pages.
 const TENANT_COUNT: usize = 32;
+/// Exceeds the tolerance of a restored time.
+const WRITE_DISTANCE: Duration = Duration::from_millis(1500);
 
 const TITLES: [&str; 4] = [
     "Vier <b>Stühle</b> aus Eiche",
@@ -48,14 +50,14 @@ pub type Answer = (Value, Value);
 
 /// Saved beside the objects.
 #[derive(Serialize, Deserialize)]
-struct Answers {
+pub struct Answers {
     /// Of `products`, when the snapshot was taken.
     snapshot: Vec<Answer>,
     restore_time: SystemTime,
     /// Of `products`, at `restore_time`.
     history: Vec<Answer>,
     /// By index or pattern, when the node was killed.
-    indexes: Vec<(String, Vec<Answer>)>,
+    pub indexes: Vec<(String, Vec<Answer>)>,
 }
 
 async fn send_search(client: &Client, index: &str, body: &Value) -> Result<Value> {
@@ -85,8 +87,11 @@ async fn check_indexes(cluster: &Cluster, answers: &Answers) -> Result<()> {
     Ok(())
 }
 
-async fn start_on_store(node_count: usize) -> Result<(TestDirectory, Cluster, Answers)> {
-    let mut objects = read_objects("version-4-killed")?;
+async fn start_on_store(
+    name: &str,
+    node_count: usize,
+) -> Result<(TestDirectory, Cluster, Answers)> {
+    let mut objects = read_objects(name)?;
     let answers = (objects.remove(ANSWERS_PATH)).context("the answers are missing")?;
     let (directory, cluster) = start_cluster(objects, node_count, &[]).await?;
     Ok((directory, cluster, serde_json::from_slice(&answers)?))
@@ -94,9 +99,22 @@ async fn start_on_store(node_count: usize) -> Result<(TestDirectory, Cluster, An
 
 #[tokio::test]
 async fn killed_store_keeps_every_answer_through_a_replay_and_a_merge() -> Result<()> {
-    let (_directory, mut cluster, answers) = start_on_store(2).await?;
+    check_replay_and_merge("version-4-killed").await
+}
+
+#[tokio::test]
+async fn snapshot_and_history_are_restored() -> Result<()> {
+    check_restores("version-4-killed").await
+}
+
+pub async fn check_replay_and_merge(store_name: &str) -> Result<()> {
+    let (_directory, mut cluster, answers) = start_on_store(store_name, 2).await?;
     check_indexes(&cluster, &answers).await?;
-    for index in ["products", "products-copy", "stock"] {
+    for (index, _) in answers
+        .indexes
+        .iter()
+        .filter(|(name, _)| !name.contains('*'))
+    {
         let (client, path) = (&cluster.get_clients()[0], format!("/{index}/_forcemerge"));
         wait_until(TIMEOUT, async || Ok(client.post_json(&path, "").await?)).await?;
     }
@@ -107,9 +125,8 @@ async fn killed_store_keeps_every_answer_through_a_replay_and_a_merge() -> Resul
     check_indexes(&cluster, &answers).await
 }
 
-#[tokio::test]
-async fn snapshot_and_history_are_restored() -> Result<()> {
-    let (_directory, cluster, answers) = start_on_store(1).await?;
+pub async fn check_restores(store_name: &str) -> Result<()> {
+    let (_directory, cluster, answers) = start_on_store(store_name, 1).await?;
     cluster.wait_until_green(TIMEOUT).await?;
     let client = &cluster.get_clients()[0];
     let path = "/_snapshot/local/first/_restore?wait_for_completion=true";
@@ -265,12 +282,8 @@ pub fn has_object(objects: &Objects, directory: &str, text: &str) -> bool {
     objects.iter().any(is_match)
 }
 
-#[tokio::test]
-#[ignore = "writes to the source tree; it was run once"]
-async fn generate_version_4_store() -> Result<()> {
-    /// Exceeds the tolerance of a restored time.
-    const WRITE_DISTANCE: Duration = Duration::from_millis(1500);
-    let (_directory, mut cluster) = start_release_cluster().await?;
+/// Writes the products with their snapshot, history and clone, and the tenants.
+pub async fn write_products_and_tenants(cluster: &Cluster) -> Result<Answers> {
     let client = &cluster.get_clients()[0].clone();
     let send_put = async |path: &str, body| client.send_request(Method::PUT, path, body).await;
     let record_products = || record_answers(client, "products", list_product_searches());
@@ -306,10 +319,10 @@ async fn generate_version_4_store() -> Result<()> {
     }
     cluster.wait_until_green(TIMEOUT).await?;
     wait_until(Duration::from_secs(600), async || {
-        let paths = download_objects(&cluster).await?.into_keys();
+        let paths = download_objects(cluster).await?.into_keys();
         let catalog_count = paths.filter(|path| path.contains("/catalogs/")).count();
         ensure!(
-            catalog_count < 4,
+            catalog_count < 8,
             "{catalog_count} catalogs await garbage collection"
         );
         Ok(())
@@ -324,7 +337,7 @@ async fn generate_version_4_store() -> Result<()> {
         }
         tokio::time::sleep(WRITE_DISTANCE).await;
     }
-    let mut indexes = vec![
+    let indexes = vec![
         ("products".into(), record_products().await?),
         (
             "products-copy".into(),
@@ -335,7 +348,22 @@ async fn generate_version_4_store() -> Result<()> {
             record_answers(client, "tenant-*", Vec::new()).await?,
         ),
     ];
-    // The node is killed before these shards leave their shared log.
+    Ok(Answers {
+        snapshot,
+        restore_time,
+        history,
+        indexes,
+    })
+}
+
+/// Writes to `stock`, kills the node before those shards leave their shared log, and saves the store with `answers`.
+/// Each of `expected_texts` is a directory and a text that one of its objects must have.
+pub async fn kill_and_save_store(
+    cluster: &mut Cluster,
+    mut answers: Answers,
+    expected_texts: &[(&str, &str)],
+) -> Result<()> {
+    let client = &cluster.get_clients()[0].clone();
     for round in 0..16 {
         let format_sale = |id: u32| {
             let body = json!({"script": "ctx._source.stock -= 1", "upsert": {"stock": 100, "note": "shared"}});
@@ -343,31 +371,33 @@ async fn generate_version_4_store() -> Result<()> {
         };
         send_bulk(client, "stock", (0..20).map(format_sale).collect()).await?;
     }
-    indexes.push((
+    answers.indexes.push((
         "stock".into(),
         record_answers(client, "stock", Vec::new()).await?,
     ));
     cluster.kill_nodes(&[0], CacheFault::Lost).await?;
 
-    let mut objects = download_objects(&cluster).await?;
-    for (directory, text) in [
+    let mut objects = download_objects(cluster).await?;
+    let common_texts = [
         ("/shared/wal/", "shared"),
-        ("pools/", "pooled"),
         ("/history/", "FDXH"),
         ("/catalog-pages/", "FDXD"),
         ("/files/checkpoints/", "FDXM"),
-    ] {
+    ];
+    for (directory, text) in common_texts.iter().chain(expected_texts) {
         ensure!(
             has_object(&objects, directory, text),
             "no object in {directory} has [{text}]"
         );
     }
-    let answers = Answers {
-        snapshot,
-        restore_time,
-        history,
-        indexes,
-    };
     objects.insert(ANSWERS_PATH.into(), serde_json::to_vec(&answers)?);
     save_store(objects)
+}
+
+#[tokio::test]
+#[ignore = "writes to the source tree; it was run once"]
+async fn generate_version_4_store() -> Result<()> {
+    let (_directory, mut cluster) = start_release_cluster().await?;
+    let answers = write_products_and_tenants(&cluster).await?;
+    kill_and_save_store(&mut cluster, answers, &[("pools/", "pooled")]).await
 }
