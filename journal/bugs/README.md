@@ -163,6 +163,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A lenient change by query refused a barcode beside an `integer` field](0.4.0/lenient-change-refused.md)
 - [Named date formats refuse single digits, and `date` refuses a month (open)](0.4.0/lenient-date-spellings-refused.md)
 - [`more_like_this` with a text and several `fields` matches other rows](0.4.0/liked-text-counts-once-per-field.md)
+- [After the loss of the coordinator's machine, searches now exceed their bound of 1.5 s (open)](0.4.0/lost-coordinator-delays-searches.md)
 - [A lost descriptor blocked the deletion of every other snapshot](0.4.0/lost-descriptor-blocks-deletions.md)
 - [A lost link and its marker dropped segments that the shared log still had](0.4.0/lost-link-drops-shared-segments.md)
 - [A snapshot whose repository was gone could not be deleted](0.4.0/lost-repository-pins-forever.md)
@@ -174,6 +175,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A flush and a snapshot never ended while a manifest was missing](0.4.0/missing-manifest-blocks-flush.md)
 - [A shard's move pauses writes for over a second on a store with a limit per key (open)](0.4.0/move-pauses-writes-with-key-limit.md)
 - [An old dotted key hid a row's children](0.4.0/nested-children-hidden-by-old-dotted-key.md)
+- [`cross_fields` with an `analyzer` over a child's text and keyword is now refused (open)](0.4.0/nested-cross-fields-refused.md)
 - [A document cost its children times all mapped nested fields](0.4.0/nested-fields-block-apply.md)
 - [`matched_queries` names a clause that only an excluded child matches](0.4.0/nested-name-reports-other-child.md)
 - [Deleting a snapshot erased another repository](0.4.0/nested-repository-is-deleted.md)
@@ -266,6 +268,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A restore to a time in an outage omits writes if a clock that was ahead had shown that time](0.4.0/restore-to-outage-uses-fast-clock.md)
 - [A restore waited for the merge backlog of its source](0.4.0/restore-waits-for-merge-backlog.md)
 - [A restored index completed its source's rebuild](0.4.0/restored-index-completes-cancelled-rebuild.md)
+- [A restored index opens late after random faults (open)](0.4.0/restored-index-opens-late.md)
 - [A resumed snapshot reported SUCCESS with a corrupt chunk](0.4.0/resumed-copy.md)
 - [A late flush made the last state of a deleted index unrestorable](0.4.0/retired-history.md)
 - [A cache that returns after a takeover reports no loss (open)](0.4.0/returning-cache-reports-no-loss.md)
@@ -304,6 +307,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Threads that share a scroll got the same pages](0.4.0/shared-scroll.md)
 - [With a short `gc_deletes`, a bulk for two indexes gets 504 without a fault](0.4.0/short-delete-retention.md)
 - [`more_like_this` ranks common keywords above a rare one](0.4.0/similar-rows-ignore-rare-keywords.md)
+- [`more_like_this` on tags reads all tags of the shard once per selected term (open)](0.4.0/similar-tags-scan-rows.md)
 - [`export --skip-red-shards` saved nothing unless the damage was a missing table file (partly open)](0.4.0/skip-red-shards-exports-nothing.md)
 - [A phrase with a slop and a repeated word exhausted a node's memory](0.4.0/sloppy-phrase-oom.md)
 - [Slow deletes extend `gc_deletes` by more than half](0.4.0/slow-deletes-extend-retention.md)
