@@ -151,6 +151,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [What the tester of the fixes to scripts, dates and rebuilds ran](0.4.0/leads-of-date-and-rebuild-fixes.md)
 - [Leads of the last clients tester](0.4.0/leads-of-last-client-tests.md)
 - [Leads of the last core tester](0.4.0/leads-of-last-core-tests.md)
+- [Leads of the tester of the last fixes](0.4.0/leads-of-last-fixes.md)
 - [Leads of the last operator tester](0.4.0/leads-of-last-operator-tests.md)
 - [Leads of the tester of the fixes to bulks and memory](0.4.0/leads-of-memory-fixes.md)
 - [Leads of the tester of the memory limits](0.4.0/leads-of-memory-limits.md)
@@ -212,6 +213,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A purge keeps a replaced value if another rebuild follows a cancelled one](0.4.0/purge-skips-retired-value.md)
 - [A purge waited silently unless twice its output was free](0.4.0/purge-waits-for-disk-forever.md)
 - [opensearch-py's `Document.init()` fails at the second start](0.4.0/python-document-init-fails-on-restart.md)
+- [Under a query's `analyzer`, a number counts twice toward the limit of clauses (open)](0.4.0/query-analyzer-counts-twice.md)
 - [A query's `analyzer` is ignored for numbers, booleans and addresses](0.4.0/query-analyzer-skips-numbers.md)
 - [`query_string` reads `>5 north` and `The*` differently](0.4.0/query-string-differs-from-lucene.md)
 - [`minimum_should_match`, `phrase_slop` and `*` of a query string select other rows](0.4.0/query-string-options-select-other-rows.md)

@@ -24,6 +24,12 @@ class ClientRequestTest(SharedNodeTestCase):
         check_promise(self.node.send_request("PUT", "/shop/_doc/1", {"time": "2024-02"}).status, 201)
 
     @expect_failure
+    def test_date_format_reads_a_year_before_milliseconds(self) -> None:
+        self.create_index("shop", {"time": {"type": "date", "format": "date||epoch_millis"}}, [{"time": "2024"}])
+        query = {"range": {"time": {"gte": "2024-01-01"}}}
+        check_promise(self.node.send_request("POST", "/shop/_count", {"query": query}).body["count"], 1)
+
+    @expect_failure
     def test_index_setting_ignores_an_object_in_a_keyword(self) -> None:
         mappings = {"properties": {"brand": {"type": "keyword"}}}
         self.require_success("PUT", "/shop", {"settings": {"mapping.ignore_malformed": True}, "mappings": mappings})

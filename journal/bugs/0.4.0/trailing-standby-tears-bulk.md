@@ -7,5 +7,5 @@
 - **Failed attempt,** which the tester of the fixes also showed in 6 of 6 runs: accepting any read timestamp of the new term still lost 9 rows. A new coordinator publishes one from the standbys' reports before it serves any read.
 - **Failed attempt:** checking after every election broke the bound of 0.6 s for a plain crash. On real processes with a store of 20-40 ms, writes paused for 0.51-0.61 s instead of 0.35-0.40 s with 3 shards. With 6 shards they paused for 0.55-1.43 s instead of 0.38-0.56 s, longer with each failover. `crashed_process_pauses_writes_for_at_most_600_ms` took 677 ms, and 619 ms with the reads beside the claim.
 - **Cost:** after a frozen, lost or cut-off coordinator, the takeovers of its shards wait for those reads, which took up to 0.9 s above.
-- **What stays:** a standby that is cut off for less than those periods still passes for one in sync. `known_issue_rejected_standby_of_a_crashed_coordinator_misses_a_lost_segment` shows it.
+- **What stays:** a standby that is cut off for less than those periods still passes for one in sync. `known_issue_rejected_standby_of_a_crashed_coordinator_misses_a_lost_segment` shows it. On real processes with refused connections, the tester of the last fixes tore the bulk in 10 of 10 runs.
 - **Test:** `trailing_standby_of_a_failed_coordinator_detects_a_lost_segment`, with the seeded defect `in-sync-across-terms`. The tester's script on real processes passes too. It is not in CI, because its set-up needs a write within 0.5 s.
