@@ -11,7 +11,6 @@ use http::StatusCode;
 use crate::context_id::ContextId;
 use crate::response_budget::ResponseBudget;
 use crate::response_budget::estimate_tree_bytes;
-use crate::state::DeliveryGuard;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
 
@@ -25,8 +24,9 @@ pub struct Response {
     pub is_reserved: bool,
     /// The scroll of a page that a repetition of the request would skip, so that a 429 must not replace it.
     pub advanced_scroll_id: Option<ContextId>,
-    /// Set if the page of `advanced_scroll_id` has hits. The loss of an empty page skips nothing.
-    pub delivery: Option<Box<DeliveryGuard>>,
+    /// A `DeliveryGuard`, whose module depends on this one. Set if the page of `advanced_scroll_id` has hits, because
+    /// the loss of an empty page skips nothing.
+    pub delivery: Option<Box<dyn std::any::Any + Send + Sync>>,
 }
 
 pub fn create_response(

@@ -215,6 +215,8 @@ impl Worker {
             let mut response = result.unwrap_or_else(|error| error.to_response());
             let outcome = match (response.advanced_scroll_id, response.delivery.take()) {
                 (Some(id), Some(delivery)) => {
+                    let delivery = (delivery.downcast::<DeliveryGuard>())
+                        .expect("a response's delivery is a DeliveryGuard");
                     let send = self.send_page(&mut connection, response, is_last, id, *delivery);
                     Box::pin(send).await
                 }

@@ -145,7 +145,7 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
     let result = request.run_while_connected(read).await?;
     // The client may have left while this process was paused.
     request.run_while_connected(async {}).await?;
-    let mut pending_delivery = None;
+    let mut pending_delivery: Option<Box<dyn std::any::Any + Send + Sync>> = None;
     match &result {
         Ok(response) if response.status == StatusCode::OK => match has_hits(response) {
             true => pending_delivery = Some(Box::new(delivery)),
