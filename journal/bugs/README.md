@@ -192,6 +192,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [A burst of overwrites stopped an index's writes permanently](0.4.0/overwrites-fill-disk-forever.md)
 - [A page counts as delivered before its forwarding node has sent it](0.4.0/page-reported-before-sent.md)
 - [After a partition, health warned of lost writes, and a segment kept deleted rows](0.4.0/partition-leaves-shared-segment-forever.md)
+- [A partition and a change of owner shorten `gc_deletes` (open)](0.4.0/partition-shortens-delete-retention.md)
 - [A patch stored a row that the mapping refuses](0.4.0/patch-stores-invalid-row.md)
 - [A bulk of plain patches is applied in part after scripts have changed its rows' children](0.4.0/patched-children.md)
 - [Writes never resumed after paused merges had filled the cache](0.4.0/paused-merges-fill-disk-forever.md)
