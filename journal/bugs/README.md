@@ -112,6 +112,7 @@ Together, the fixes before 0.4.0 cost 14% more CPU on one node and 39% on three.
 - [Ordinary calls of three supported frameworks get 400](0.4.0/frameworks-get-400.md)
 - [A cache that filled after a rebuild's switch stayed full](0.4.0/full-cache-blocks-second-rebuild-pass.md)
 - [With a standby, an oversized bulk made the owner change every 3 s, and deletes got 429](0.4.0/full-caches-swap-owner-and-refuse-deletes.md)
+- [The test of a full heap could loop forever](0.4.0/full-heap-test-hangs.md)
 - [A fuzzy search of a keyword leaves the exact match off the first page](0.4.0/fuzzy-keyword-omits-exact-match.md)
 - [A fuzzy search got 429 on a node at 60% of its memory](0.4.0/fuzzy-refusal.md)
 - [Searches exhausted a node's memory between their reads of shards](0.4.0/gateway-memory.md)

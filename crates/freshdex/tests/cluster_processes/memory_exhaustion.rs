@@ -151,17 +151,29 @@ async fn create_completion_index(client: &Client) -> Result<()> {
 
 /// Writes rows with 4 MB of keywords, which stay in memory, until one is refused for that. Returns their number.
 async fn fill_heap(client: &Client) -> Result<usize> {
-    let mut row_count = 0;
+    let is_heap_full = |message: &str| message.contains("accepts only deletes");
+    let (mut row_count, start_time) = (0, std::time::Instant::now());
     loop {
         ensure!(row_count < 200, "800 MB of keywords were accepted");
         let inputs = Vec::from_iter((0..2000).map(|index| format!("{row_count}x{index}")));
         let source = json!({"suggest": {"input": inputs, "contexts": {"shop": "s".repeat(2000)}}});
         match (client.post_json(&format!("/large/_doc/{row_count}"), source)).await {
             Ok(_) => row_count += 1,
-            Err(error) if error.to_string().contains("accepts only deletes") => {
-                return Ok(row_count);
+            Err(error) if is_heap_full(&error.to_string()) => return Ok(row_count),
+            Err(error) => {
+                ensure!(error.to_string().contains("429"), "{error}");
+                ensure!(
+                    start_time.elapsed() < 5 * TIMEOUT,
+                    "the heap is not full: {error}"
+                );
+                // The forecast of a large write can refuse it first, so a small one shows the state.
+                let probe = client
+                    .post_json("/large/_update/0", json!({"doc": {}}))
+                    .await;
+                if probe.is_err_and(|error| is_heap_full(&error.to_string())) {
+                    return Ok(row_count);
+                }
             }
-            Err(error) => ensure!(error.to_string().contains("429"), "{error}"),
         }
     }
 }
